@@ -26,6 +26,15 @@ def test_drain_key_rotation_and_failover_miss_no_flow(tmp_path):
         first_status = get_controller_status(cluster)
         router = first_status["routers"][0]["router"]
         assert cluster.run_client("drain", router) == f"{router} is drained\n"
+        wait_until(lambda: list_versions(cluster)[-1]["timeline"]["sent_seconds"])
+        timeline = next(row for row in list_versions(cluster) if row["cause"] == "drain")[
+            "timeline"
+        ]
+        phases = [timeline[f"{phase}_seconds"] for phase in ["solved", "committed", "sent"]]
+        assert 0 < phases[0] <= phases[1] <= phases[2]
+        delivered = wait_until(lambda: get_controller_status(cluster)["last_timeline"])["delivered"]
+        assert 0 < delivered["p50_seconds"] <= delivered["p90_seconds"] <= delivered["max_seconds"]
+        assert delivered["slowest_router"] in [row["router"] for row in first_status["routers"]]
         cluster.run_client("drain", "no-such-router", expected_status=2)
 
         leader = cluster.description["nodes"][f"controller:{first_status['leader_index']}"]

@@ -8,6 +8,7 @@
 #include "collector/api/coverage_json.h"
 #include "common/api/json_text.h"
 #include "common/revision/server.h"
+#include "common/versions/version.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -17,6 +18,26 @@ using Json = nlohmann::ordered_json;
 constexpr int64_t kDefaultVersionEpochCount = 10;
 
 Json describe_time(int64_t time_us) { return time_us == 0 ? Json() : Json(time_us); }
+
+Json describe_timeline(const Deployment& deployment, const pb::VersionTimeline* timeline) {
+  if (timeline == nullptr || timeline->version() == 0) return nullptr;
+  const auto describe_phase = [&](int64_t time_us) {
+    return time_us == 0 ? Json() : Json(convert_to_seconds(time_us - timeline->detected_us()));
+  };
+  const Json slowest_router = timeline->has_slowest_router()
+                                  ? Json(describe_router(deployment, timeline->slowest_router()))
+                                  : Json();
+  return {{"version", timeline->version()},
+          {"detected_us", timeline->detected_us()},
+          {"solved_seconds", describe_phase(timeline->solved_us())},
+          {"committed_seconds", describe_phase(timeline->committed_us())},
+          {"sent_seconds", describe_phase(timeline->sent_us())},
+          {"delivered",
+           {{"p50_seconds", describe_phase(timeline->delivered_p50_us())},
+            {"p90_seconds", describe_phase(timeline->delivered_p90_us())},
+            {"max_seconds", describe_phase(timeline->delivered_max_us())},
+            {"slowest_router", slowest_router}}}};
+}
 
 Json describe_version(const Deployment& deployment, const pb::VersionInfo& version) {
   const auto describe_router_list = [&](const auto& routers) {
@@ -33,6 +54,7 @@ Json describe_version(const Deployment& deployment, const pb::VersionInfo& versi
           {"commit_us", version.commit_us()},
           {"send_us", describe_time(version.send_us())},
           {"cutover_us", version.cutover_us()},
+          {"timeline", describe_timeline(deployment, &version.timeline())},
           {"hash_key_id", keys.key_id()},
           {"next_hash_key", keys.next_key_id() == 0 ? Json() : next_key},
           {"drained_routers", describe_router_list(version.drained_routers())},
@@ -89,6 +111,7 @@ Json describe_controller(const Deployment& deployment, const std::optional<Leade
           {"last_feed_update_us", describe_time(status.last_feed_update_us())},
           {"requested_hash_key_id", status.requested_hash_key_id()},
           {"versions", describe_versions(deployment, status.versions())},
+          {"last_timeline", describe_timeline(deployment, find_last_timeline(status))},
           {"alternatives", describe_alternatives(status)},
           {"routers", std::move(routers)}};
 }

@@ -113,6 +113,7 @@ std::vector<pb::VersionInfo> read_version_infos(ObjectStore& store, Epoch first,
       const pb::StoredVersion stored = decode_object(store, object, parse_stored_version);
       *versions[number].mutable_info() = stored.info();
       versions[number].set_previous_send_us(stored.previous_send_us());
+      *versions[number].mutable_earlier_timelines() = stored.earlier_timelines();
     }
     first = part_last + 1;
   };
@@ -130,6 +131,7 @@ std::vector<pb::VersionInfo> read_version_infos(ObjectStore& store, Epoch first,
         infos.back().version() + 1 == (next_key_version != 0 ? next_key_version : number)) {
       infos.back().set_send_us(stored.previous_send_us());
     }
+    apply_timelines(stored.earlier_timelines(), infos);
     if (next_key_version != 0) infos.push_back(make_next_key_info(stored.info()));
     infos.push_back(stored.info());
   }

@@ -185,6 +185,7 @@ std::vector<pb::VersionInfo> VersionService::list_versions(
   for (const pb::VersionInfo& active : leader_status_->status.versions()) {
     if (active.version() == infos.back().version()) infos.back() = active;
   }
+  apply_timelines(leader_status_->status.timelines(), infos);
   return infos;
 }
 

@@ -78,8 +78,17 @@ VersionPointer decode_version(std::string_view content) {
 pb::VersionInfo make_next_key_info(pb::VersionInfo info) {
   info.set_version(info.next_key_version());
   info.clear_next_key_version();
+  info.clear_timeline();
   info.set_cause("next_key");
   return info;
+}
+
+const pb::VersionTimeline* find_last_timeline(const pb::ControllerStatus& status) {
+  const pb::VersionTimeline* last = nullptr;
+  for (const pb::VersionTimeline& timeline : status.timelines()) {
+    if (timeline.has_ended()) last = &timeline;
+  }
+  return last;
 }
 
 pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterId router,

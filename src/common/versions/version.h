@@ -1,6 +1,7 @@
 // A version in memory and in its stored format. See docs/formats/version.md.
 #pragma once
 
+#include <algorithm>
 #include <memory>
 #include <span>
 #include <vector>
@@ -39,6 +40,23 @@ VersionPointer decode_version(std::string_view content);
 
 // Describes the version `info.next_key_version()`, which is stored as a part of that of `info`.
 pb::VersionInfo make_next_key_info(pb::VersionInfo info);
+
+using VersionTimelines = google::protobuf::RepeatedPtrField<pb::VersionTimeline>;
+
+// Copies each timeline to the entry of `infos` with its version, if any. `infos` is ascending.
+template <typename Infos>
+void apply_timelines(const VersionTimelines& timelines, Infos& infos) {
+  for (const pb::VersionTimeline& timeline : timelines) {
+    const auto info =
+        std::ranges::lower_bound(infos, timeline.version(), {}, &pb::VersionInfo::version);
+    if (info == infos.end() || info->version() != timeline.version()) continue;
+    *info->mutable_timeline() = timeline;
+    if (timeline.sent_us() != 0) info->set_send_us(timeline.sent_us());
+  }
+}
+
+// The newest timeline of `status` that has ended, or null.
+const pb::VersionTimeline* find_last_timeline(const pb::ControllerStatus& status);
 
 // `versions` are the active ones, ascending and not empty.
 pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterId router,

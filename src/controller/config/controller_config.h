@@ -41,6 +41,11 @@ struct ControllerConfig {
     return cutover_us > now_us + timing.epoch_us + 2 * kSecondUs ? 0 : cutover_us;
   }
 
+  // A version that takes longer cannot help in the epoch for which it was planned.
+  int64_t get_acknowledgement_timeout_us() const {
+    return std::max(timing.epoch_us / 2, 2 * kSecondUs);
+  }
+
   // etcd grants no lease shorter than 2 s.
   int64_t get_lease_seconds() const {
     constexpr int64_t kLeasesPerEpoch = 20;

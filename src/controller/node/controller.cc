@@ -12,8 +12,6 @@ constexpr int64_t kEvaluationsPerReportInterval = 2;
 constexpr int64_t kFeedTimeoutUs = 2 * kSecondUs;
 constexpr uint32_t kMaxReportedVersion = INT32_MAX;  // Leaves room for later numbers.
 constexpr int64_t kStatusIntervalUs = 500 * kMillisecondUs;
-// A feed's incarnation is its start time, which falls if its clock was set back. Any process
-// therefore replaces one that has been silent for this long.
 // Counts are cumulative, so samples beyond this backlog can be discarded.
 constexpr size_t kMaxSamplesPerRouter = 32;
 
@@ -121,7 +119,9 @@ bool Controller::is_feed_silent(int64_t now_us) const {
 // of a former process differs from that case in that the present process keeps sending.
 void Controller::handle_feed_update(int64_t now_us, const pb::TopologyUpdate& update) {
   if (update.incarnation() < feed_position_.first && !is_feed_silent(now_us)) return;
+  const RoutesPointer former_routes = routes_;
   apply_topology(update);
+  if (leader_ && routes_ != former_routes) leader_->handle_link_event(now_us, update);
   last_feed_update_us_ = now_us;
   feed_clock_offset_us_ = update.time_us() == 0 ? 0 : update.time_us() - now_us;
 }
@@ -197,6 +197,20 @@ void Controller::collect_metrics(Metrics& metrics) const {
   for (const auto& [cause, count] : version_counts_) {
     add_metric("versions_total", "Versions that this process has planned.", count);
     metrics.back().labels = {{"cause", get_cause_name(cause)}};
+  }
+  if (const pb::VersionTimeline* timeline = find_last_timeline(status_)) {
+    for (const auto& [phase, time_us] : {std::pair("solved", timeline->solved_us()),
+                                         {"committed", timeline->committed_us()},
+                                         {"sent", timeline->sent_us()},
+                                         {"delivered_p50", timeline->delivered_p50_us()},
+                                         {"delivered_p90", timeline->delivered_p90_us()},
+                                         {"delivered_max", timeline->delivered_max_us()}}) {
+      if (time_us == 0) continue;
+      add_metric("version_phase_seconds",
+                 "From the detection of the last delivered version's cause to each phase's end.",
+                 convert_to_seconds(time_us - timeline->detected_us()));
+      metrics.back().labels = {{"phase", phase}};
+    }
   }
   if (status_.versions().empty()) return;
   const pb::VersionInfo& newest = *status_.versions().rbegin();

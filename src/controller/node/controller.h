@@ -64,7 +64,7 @@ class Controller : public StateMachine {
   std::unique_ptr<Leader> leader_;
 
   RoutesPointer routes_;
-  std::pair<uint64_t, uint64_t> feed_position_;  // The incarnation and event count in force.
+  FeedPosition feed_position_;  // In force.
   int64_t last_feed_update_us_ = 0;
   int64_t feed_clock_offset_us_ = 0;
   std::vector<LoadSample> samples_;  // Not yet passed to the replanner.

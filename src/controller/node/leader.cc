@@ -76,12 +76,14 @@ Leader::Leader(int64_t now_us, const Term& term, const LeaderEnvironment& enviro
       routers_(environment.routers),
       election_(environment.election),
       rollout_(config_, routers_, environment.transport),
-      publisher_(config_, environment.election, environment.saver, rollout_, term.versions),
+      publisher_(config_, environment.election, environment.saver, rollout_, timelines_,
+                 term.versions),
       fencing_(now_us, config_, routers_, rollout_),
       clock_checker_(config_, routers_, environment.transport) {}
 
 void Leader::handle_report(int64_t now_us, RouterId router, const pb::RouterReport& report) {
   rollout_.handle_report(now_us, router);
+  timelines_.handle_report(now_us, router);
   clock_checker_.handle_reading(now_us, router, report.clock_reading());
 }
 
@@ -90,8 +92,13 @@ void Leader::handle_summary(int64_t now_us, uint16_t shard, const pb::StoreSumma
   fencing_.handle_summary(now_us, summary);
 }
 
+void Leader::handle_link_event(int64_t now_us, const pb::TopologyUpdate& update) {
+  link_events_.emplace_back(FeedPosition(update.incarnation(), update.event_count()), now_us);
+}
+
 void Leader::handle_tick(int64_t now_us) {
   publisher_.advance_versions(now_us);
+  timelines_.handle_tick(now_us);
   fencing_.handle_tick(now_us);
   clock_checker_.handle_tick(now_us);
 }
@@ -125,6 +132,8 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   const bool follows_link_event =
       proposal.cause == VersionCause::kTopology && routes->update.event_count() != 0;
   info.set_cause_us(follows_link_event ? routes->update.last_event_us() : now_us);
+  info.mutable_timeline()->set_detected_us(link_events_.empty() ? now_us
+                                                                : link_events_.front().second);
   proposal.request.needs_version = proposal.cause.has_value();
   proposal.request.may_keep_ranges =
       !versions.empty() && exclude_same_routers(proposal.request.current->get_info(), info);
@@ -328,6 +337,8 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
     info.set_version(info.version() + 1);
   }
   info.set_commit_us(now_us);
+  info.mutable_timeline()->set_version(info.version());
+  info.mutable_timeline()->set_solved_us(now_us);
   const int64_t earliest_cutover_us =
       std::max(now_us, config_.get_credible_cutover_us(now_us, get_newest_info().cutover_us()));
   const Timing& timing = config_.timing;
@@ -346,6 +357,9 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
   if (!versions.empty()) {
     stored.set_previous_send_us(rollout_.get_send_us(versions.back()->get_number()));
   }
+  for (const pb::VersionTimeline& timeline : timelines_.list_timelines()) {
+    *stored.add_earlier_timelines() = timeline;
+  }
   stored.set_compressed_tables(std::move(last_result_.compressed_tables));
   log_info(
       "planned version {} (cause {}) in {:.3f} s: coverage {:.4f} minimum and {:.5f} total, "
@@ -358,7 +372,13 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
     log_warning("fencing router {}: no report and no manifest for {} epochs",
                 config_.topology.router_names[router], config_.fence_after_epochs);
   }
-  publisher_.publish_version(encode_version(std::move(stored), std::move(*last_result_.tables)));
+  const auto last_event = std::ranges::find(
+      link_events_, FeedPosition(info.feed_incarnation(), info.link_event_count()),
+      &std::pair<FeedPosition, int64_t>::first);
+  if (last_event != link_events_.end()) link_events_.erase(link_events_.begin(), last_event + 1);
+  const VersionPointer version = encode_version(std::move(stored), std::move(*last_result_.tables));
+  timelines_.add_version(*version);
+  publisher_.publish_version(version);
   return cause;
 }
 
@@ -386,6 +406,10 @@ pb::ControllerStatus Leader::make_status(int64_t now_us) const {
     pb::VersionInfo& info = *status.add_versions() = version->get_info();
     info.set_send_us(rollout_.get_send_us(version->get_number()));
   }
+  for (const pb::VersionTimeline& timeline : timelines_.list_timelines()) {
+    *status.add_timelines() = timeline;
+  }
+  apply_timelines(status.timelines(), *status.mutable_versions());
   const uint32_t requested_key_id = election_.get_requests().hash_key_id;
   if (requested_key_id > get_last_key_id(get_newest_info().hash_keys())) {
     status.set_requested_hash_key_id(requested_key_id);

@@ -1,6 +1,8 @@
 #pragma once
 
+#include <deque>
 #include <optional>
+#include <utility>
 
 #include "controller/node/replanner.h"
 #include "controller/rollout/clock_checker.h"
@@ -8,6 +10,8 @@
 #include "controller/rollout/publisher.h"
 
 namespace flowstitch::controller {
+
+using FeedPosition = std::pair<uint64_t, uint64_t>;  // An incarnation and its event count.
 
 // A request to the replanner, and the description of the version that may result from it.
 struct Proposal {
@@ -37,6 +41,8 @@ class Leader {
 
   // Returns nothing while no further version may be published.
   std::optional<Proposal> make_proposal(int64_t now_us, const RoutesPointer& routes) const;
+  // Call when the routes change.
+  void handle_link_event(int64_t now_us, const pb::TopologyUpdate& update);
   // Publishes the plan of `result`, if it has one, and returns that version's cause.
   std::optional<VersionCause> handle_plan(int64_t now_us, const Proposal& proposal,
                                           PlanResult result);
@@ -64,10 +70,13 @@ class Leader {
   const RouterTracker& routers_;
   const Election& election_;
   Rollout rollout_;
+  TimelineTracker timelines_{config_, routers_};
   Publisher publisher_;
   Fencing fencing_;
   ClockChecker clock_checker_;
   PlanResult last_result_;
+  // The arrival times of the link events that no version answers yet, by FeedPosition.
+  std::deque<std::pair<FeedPosition, int64_t>> link_events_;
 };
 
 }  // namespace flowstitch::controller

@@ -8,11 +8,13 @@
 namespace flowstitch::controller {
 
 Publisher::Publisher(const ControllerConfig& config, Election& election, ObjectSaver& saver,
-                     Rollout& rollout, std::vector<VersionPointer> committed)
+                     Rollout& rollout, TimelineTracker& timelines,
+                     std::vector<VersionPointer> committed)
     : config_(config),
       election_(election),
       saver_(saver),
       rollout_(rollout),
+      timelines_(timelines),
       newest_version_(committed.empty() ? nullptr : committed.back()),
       unsaved_versions_(std::move(committed)) {}
 
@@ -30,6 +32,7 @@ void Publisher::publish_version(const VersionPointer& version) {
                   newest_version_->get_number());
   newest_version_ = version;
   election_.commit_version(version, [this, version](int64_t now_us) {
+    timelines_.handle_commit(now_us, version->get_number());
     unsaved_versions_.push_back(version);
     start_saving(now_us);
   });
@@ -77,6 +80,7 @@ void Publisher::advance_versions(int64_t now_us) {
       const std::vector<VersionPointer>& sent = rollout_.get_versions();
       if (!sent.empty() && sent.back()->get_number() >= version->get_number()) continue;
       rollout_.add_version(now_us, version);
+      timelines_.handle_send(now_us, version->get_number());
       log_info("sending version {}, {:.3f} s after its cause", version->get_number(),
                convert_to_seconds(now_us - version->get_info().cause_us()));
     }

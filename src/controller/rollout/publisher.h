@@ -6,6 +6,7 @@
 #include "controller/rollout/election.h"
 #include "controller/rollout/object_saver.h"
 #include "controller/rollout/rollout.h"
+#include "controller/rollout/timeline_tracker.h"
 
 namespace flowstitch::controller {
 
@@ -15,7 +16,7 @@ class Publisher {
  public:
   // `committed` are the versions that the term inherits. They may never have been saved.
   Publisher(const ControllerConfig& config, Election& election, ObjectSaver& saver,
-            Rollout& rollout, std::vector<VersionPointer> committed);
+            Rollout& rollout, TimelineTracker& timelines, std::vector<VersionPointer> committed);
   ~Publisher();
 
   void publish_version(const VersionPointer& version);
@@ -36,6 +37,7 @@ class Publisher {
   Election& election_;
   ObjectSaver& saver_;
   Rollout& rollout_;
+  TimelineTracker& timelines_;
 
   VersionPointer newest_version_;
   std::vector<VersionPointer> unsaved_versions_;  // Committed, ascending.

@@ -11,16 +11,10 @@ namespace {
 
 constexpr size_t kDelaySamplesPerRouter = 2;
 constexpr double kDeliveryQuantile = 0.98;
-constexpr int64_t kMinAcknowledgementTimeoutUs = 2 * kSecondUs;
 
 // Until deliveries have been measured, they are assumed to take this many report intervals.
 constexpr int64_t kAssumedDeliveryIntervalCount = 6;
 constexpr int64_t kMaxRetryIntervalCount = 8;
-
-// A version that takes longer cannot help in the epoch for which it was planned.
-int64_t get_acknowledgement_timeout_us(const Timing& timing) {
-  return std::max(timing.epoch_us / 2, kMinAcknowledgementTimeoutUs);
-}
 
 // Messages arrive in order, so a repeat helps only after a broken connection. The wait grows with
 // `pending_us`, the time from the first transmission to the last.
@@ -190,7 +184,7 @@ bool Rollout::is_reachable(int64_t now_us, RouterId router) const {
   const std::optional<int64_t>& first_send_us = deliveries_[router].first_send_us;
   return routers_.is_reporting(now_us, router) &&
          !has_elapsed(now_us, first_send_us.value_or(now_us),
-                      get_acknowledgement_timeout_us(config_.timing));
+                      config_.get_acknowledgement_timeout_us());
 }
 
 bool Rollout::is_blocked(int64_t now_us) const {

@@ -148,6 +148,48 @@ TEST_F(ControllerTest, AnswersLinkEventWithinOneSecond) {
   EXPECT_LT(version.send_us(), event_us + kSecondUs);
 }
 
+TEST_F(ControllerTest, TimesThePhasesOfEachVersion) {
+  const int64_t event_us = cluster_->get_time_us();
+  cluster_->set_topology(make_config().topology);
+  std::map<RouterId, int64_t> receipts_us;
+  cluster_->run_epochs(0.5, [&] {
+    for (RouterId router = 0; router < kRouterCount; ++router) {
+      if (cluster_->get_router(router).get_newest_version() < 2) continue;
+      receipts_us.try_emplace(router, cluster_->get_time_us());
+    }
+  });
+  // After two further versions, only a stored version holds the timeline of version 2.
+  for (int index = 0; index < 2; ++index) {
+    cluster_->set_topology(make_config().topology);
+    cluster_->run_epochs(0.5);
+  }
+  EXPECT_GT(cluster_->get_status().timelines(0).version(), 2);
+  const pb::VersionTimeline timeline = cluster_->list_versions().at(1).timeline();
+  std::vector<int64_t> times_us;
+  for (const auto& [router, time_us] : receipts_us) times_us.push_back(time_us);
+  std::ranges::sort(times_us);
+  constexpr double kStepUs = 50 * kMillisecondUs;  // Each message takes one step of the model.
+  EXPECT_NEAR(timeline.detected_us(), event_us, kStepUs);
+  EXPECT_GT(timeline.solved_us(), timeline.detected_us());
+  EXPECT_GT(timeline.committed_us(), timeline.solved_us());
+  EXPECT_GT(timeline.sent_us(), timeline.committed_us());
+  EXPECT_NEAR(timeline.delivered_p50_us(), times_us.at(5), kStepUs);
+  EXPECT_NEAR(timeline.delivered_p90_us(), times_us.at(10), kStepUs);
+  EXPECT_NEAR(timeline.delivered_max_us(), times_us.at(11), kStepUs);
+  EXPECT_EQ(receipts_us[timeline.slowest_router()], times_us.back());
+  EXPECT_EQ(find_last_timeline(cluster_->get_status())->version(), 4);
+}
+
+TEST_F(ControllerTest, TimelineNamesRouterThatNeverAcknowledges) {
+  cluster_->set_partitioned({Role::kRouter, kTarget}, true);
+  cluster_->set_topology(make_config().topology);
+  cluster_->run_epochs(0.6);
+  const pb::VersionTimeline timeline = cluster_->list_versions().at(1).timeline();
+  EXPECT_NE(timeline.delivered_p90_us(), 0);
+  EXPECT_EQ(timeline.delivered_max_us(), 0);
+  EXPECT_EQ(timeline.slowest_router(), kTarget);
+}
+
 TEST_F(ControllerTest, AnswersSurgeBeforeAnyTableOverflows) {
   const int64_t surge_us = cluster_->get_time_us();
   start_surge();
