@@ -7,10 +7,7 @@
 
 #include "common/base/context.h"
 #include "common/base/time.h"
-
-namespace flowstitch::pb {
-class Manifest;
-}
+#include "common/protocol/claim.h"
 
 namespace flowstitch::collector {
 
@@ -45,17 +42,13 @@ struct ContextRecording {
   }
 };
 
-struct AssignedPeriod {
-  int64_t begin_us = 0;
-  int64_t end_us = 0;
-  HashRanges ranges;
+// The claims of one manifest for one context, in the order of decode_claims.
+struct ContextClaims {
+  std::span<const Claim> claims;
   const pb::Manifest* manifest = nullptr;  // Null if the manifest does not count.
 };
 
-// Joins the periods of successive versions, so that the guard interval is deducted only where the
-// context stops recording a hash. The periods of each manifest must be adjacent in `periods` and
-// ascending by begin_us, and so must its drops.
 ContextRecording build_context_recording(const Timing& timing, Epoch epoch,
-                                         std::span<const AssignedPeriod> periods);
+                                         std::span<const ContextClaims> sources);
 
 }  // namespace flowstitch::collector

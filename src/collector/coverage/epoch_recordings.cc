@@ -8,12 +8,10 @@
 #include <mutex>
 #include <optional>
 
+#include "common/base/error.h"
 #include "common/base/hash_ranges.h"
 #include "common/base/parallel.h"
-#include "common/protocol/format_versions.h"
-#include "common/protocol/manifest.pb.h"
-#include "common/protocol/message.h"
-#include "common/protocol/range_table.h"
+#include "common/protocol/manifest.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -29,65 +27,26 @@ uint32_t get_context_key(const Context& context) {
   return pack_hops(context.next, context.previous);
 }
 
-using PeriodsByContext = std::map<uint32_t, std::vector<AssignedPeriod>>;
+using ClaimsByContext = std::map<uint32_t, std::vector<ContextClaims>>;
 
 // Throws InputError.
-DecodedManifest decode_manifest(const Timing& timing, const StoredObject& object) {
-  DecodedManifest decoded{object.id, parse_proto<pb::Manifest>(object.content.view())};
+DecodedManifest decode_valid_manifest(const Timing& timing, const StoredObject& object) {
+  DecodedManifest decoded{object.id, decode_manifest(object.content.view())};
   pb::Manifest& manifest = decoded.manifest;
+  validate_manifest(timing, object.id, manifest);
   decoded.has_measurement = manifest.has_measurement();
-  const auto reaches_end = [&](const auto& period) {
-    return period.end_us() == timing.get_end_us(object.id.epoch);
-  };
-  decoded.reaches_end =
-      reaches_end(manifest.measurement()) || std::ranges::any_of(manifest.periods(), reaches_end);
+  decoded.reaches_end = get_process_end_us(manifest) == timing.get_end_us(object.id.epoch);
   manifest.clear_measurement();
-  const auto is_within_epoch = [&](const auto& period) {
-    return timing.get_start_us(object.id.epoch) <= period.begin_us() &&
-           period.begin_us() <= period.end_us() &&
-           period.end_us() <= timing.get_end_us(object.id.epoch);
-  };
-  const auto is_eviction = [](const auto& period) { return period.begin_us() == period.end_us(); };
-  if (manifest.format_version() != kManifestFormatVersion ||
-      !(manifest.retained_share() >= 0 && manifest.retained_share() <= 1) ||
-      (manifest.retained_share() == 1 && manifest.refused_packet_count() > 0 &&
-       std::ranges::none_of(manifest.periods(), is_eviction)) ||
-      std::ranges::any_of(manifest.batches(),
-                          [](const auto& batch) { return batch.shard() > UINT16_MAX; }) ||
-      !std::ranges::all_of(manifest.periods(), is_within_epoch) ||
-      !std::ranges::all_of(manifest.drops(), is_within_epoch)) {
-    throw InputError("manifest of router {} is inconsistent", object.id.source);
-  }
-  const auto sort_by_begin = [](auto& periods) {
-    std::sort(
-        periods.pointer_begin(), periods.pointer_end(),
-        [](const auto* left, const auto* right) { return left->begin_us() < right->begin_us(); });
-  };
-  sort_by_begin(*manifest.mutable_periods());
-  sort_by_begin(*manifest.mutable_drops());
   return decoded;
 }
 
-// Throws InputError, and then adds nothing.
-void add_assigned_periods(const DecodedManifest& decoded, bool is_counted,
-                          PeriodsByContext& periods_by_context) {
-  const pb::Manifest* manifest = is_counted ? &decoded.manifest : nullptr;
-  std::vector<std::vector<ContextRanges>> tables;
-  for (const pb::RecordingPeriod& period : decoded.manifest.periods()) {
-    tables.push_back(decode_range_table(decoded.id.source, period.ranges()));
-  }
-  auto table = tables.begin();
-  for (const pb::RecordingPeriod& period : decoded.manifest.periods()) {
-    for (auto& [context, ranges] : *table++) {
-      auto& periods = periods_by_context[get_context_key(context)];
-      // A version leaves the ranges of most contexts unchanged.
-      if (!periods.empty() && periods.back().manifest == manifest &&
-          period.begin_us() <= periods.back().end_us && ranges == periods.back().ranges) {
-        periods.back().end_us = std::max(periods.back().end_us, period.end_us());
-      } else {
-        periods.push_back({period.begin_us(), period.end_us(), std::move(ranges), manifest});
-      }
-    }
+void add_context_claims(std::span<const Claim> claims, const pb::Manifest* manifest,
+                        ClaimsByContext& claims_by_context) {
+  for (auto first = claims.begin(); first != claims.end();) {
+    const auto last = std::ranges::upper_bound(first, claims.end(), first->hops, {}, &Claim::hops);
+    claims_by_context[get_context_key(unpack_hops(0, first->hops))].push_back(
+        {{first, last}, manifest});
+    first = last;
   }
 }
 
@@ -105,7 +64,7 @@ int64_t measure_union_us(const auto& periods) {
 bool has_repeated_period(const std::vector<DecodedManifest>& manifests) {
   std::vector<std::pair<int64_t, int64_t>> intervals_us;
   for (const DecodedManifest& decoded : manifests) {
-    const auto& periods = decoded.manifest.periods();
+    const auto& periods = decoded.manifest.versions();
     if (periods.empty()) continue;
     int64_t end_us = 0;
     for (const auto& period : periods) end_us = std::max(end_us, period.end_us());
@@ -121,7 +80,7 @@ bool has_repeated_period(const std::vector<DecodedManifest>& manifests) {
 // A resumed epoch states the time without a process as a drop, which is a NOT_RECORDING gap.
 bool is_outage(const pb::Manifest& manifest, const pb::DropPeriod& drop) {
   return drop.packet_count() == 0 &&
-         std::ranges::none_of(manifest.periods(), [&](const auto& period) {
+         std::ranges::none_of(manifest.versions(), [&](const auto& period) {
            return period.begin_us() < drop.end_us() && drop.begin_us() < period.end_us();
          });
 }
@@ -130,11 +89,6 @@ bool is_outage(const pb::Manifest& manifest, const pb::DropPeriod& drop) {
 bool hides_contexts(pb::Gap::Reason reason) {
   return reason != pb::Gap::OVERFLOW && reason != pb::Gap::HASH_KEY &&
          reason != pb::Gap::MISSING_BATCH;
-}
-
-// A later process uploads such a manifest for an epoch in which only the kernel counted.
-bool has_only_port_readings(const pb::Manifest& manifest) {
-  return !manifest.port_readings().empty() && manifest.record_budget() == 0;
 }
 
 class RecordingsReader {
@@ -190,15 +144,16 @@ class RecordingsReader {
       if (id.kind != ObjectKind::kManifest || id.source >= config_.router_count) continue;
       recordings_.routers[id.source].has_manifest = true;
       try {
-        manifests_[id.source].push_back(decode_manifest(config_.timing, object));
+        manifests_[id.source].push_back(decode_valid_manifest(config_.timing, object));
       } catch (const InputError&) {
         find_or_add_gap(id.source, pb::Gap::INVALID_MANIFEST);
         continue;
       }
-      if (id.sequence != 0 || has_only_port_readings(manifests_[id.source].back().manifest)) {
+      const ManifestKind kind = get_manifest_kind(id, manifests_[id.source].back().manifest);
+      if (kind != ManifestKind::kRecording) {
         manifests_[id.source].pop_back();
-        // With another sequence, it replaces a manifest whose batches could not be saved.
-        (id.sequence == 0 ? has_port_manifest_ : has_lost_manifest_)[id.source] = true;
+        (kind == ManifestKind::kPortReadings ? has_port_manifest_ : has_lost_manifest_)[id.source] =
+            true;
         continue;
       }
       count_batches(manifests_[id.source].back().manifest);
@@ -254,10 +209,11 @@ class RecordingsReader {
 
   void add_manifests(RouterId router, const std::vector<DecodedManifest>& manifests) {
     int64_t idle_us = config_.timing.epoch_us;
-    PeriodsByContext periods_by_context;
+    std::vector<std::vector<Claim>> claims;  // By manifest.
+    ClaimsByContext claims_by_context;
     const bool is_repeated = has_repeated_period(manifests);
     for (const DecodedManifest& decoded : manifests) {
-      idle_us -= measure_union_us(decoded.manifest.periods());
+      idle_us -= measure_union_us(decoded.manifest.versions());
       const auto exclusion = find_exclusion(decoded, is_repeated);
       if (exclusion) find_or_add_gap(router, *exclusion);
       if (!decoded.has_measurement) {
@@ -268,23 +224,24 @@ class RecordingsReader {
       add_drops(router, decoded.manifest, pb::Gap::CAPTURE_DROP);
       add_drops(router, decoded.manifest, pb::Gap::ADDRESS_REWRITE);
       try {
-        add_assigned_periods(decoded, !exclusion, periods_by_context);
+        add_context_claims(claims.emplace_back(decode_claims(decoded.manifest)),
+                           exclusion ? nullptr : &decoded.manifest, claims_by_context);
       } catch (const InputError&) {
         find_or_add_gap(router, pb::Gap::INVALID_MANIFEST);
       }
     }
-    add_contexts(periods_by_context, recordings_.routers[router]);
+    add_contexts(claims_by_context, recordings_.routers[router]);
     if (!is_repeated && (idle_us > 0 || manifests.size() > 1)) {
       find_or_add_gap(router, pb::Gap::NOT_RECORDING)
           .set_duration_us(std::max<int64_t>(idle_us, 0));
     }
   }
 
-  void add_contexts(const PeriodsByContext& periods_by_context, RouterRecording& router) {
+  void add_contexts(const ClaimsByContext& claims_by_context, RouterRecording& router) {
     std::vector<ContextRecording> recordings;
-    for (const auto& [key, periods] : periods_by_context) {
+    for (const auto& [key, sources] : claims_by_context) {
       router.context_keys.push_back(key);
-      recordings.push_back(build_context_recording(config_.timing, snapshot_.epoch, periods));
+      recordings.push_back(build_context_recording(config_.timing, snapshot_.epoch, sources));
     }
     const std::lock_guard lock(recording_indexes_mutex_);
     for (ContextRecording& recording : recordings) {

@@ -6,10 +6,7 @@
 
 #include "collector/measurement/measured_manifest.h"
 #include "common/base/error.h"
-#include "common/protocol/format_versions.h"
-#include "common/protocol/manifest.pb.h"
-#include "common/protocol/message.h"
-#include "common/protocol/range_table.h"
+#include "common/protocol/manifest.h"
 #include "common/versions/version.pb.h"
 
 namespace flowstitch::collector {
@@ -27,36 +24,28 @@ Epoch get_probe_step(Epoch distance) {
 void add_manifest_activity(const Timing& timing, const StoredObject& object,
                            RouterActivity& activity) {
   const RouterId router = object.id.source;
-  const auto manifest = parse_proto<pb::Manifest>(object.content.view());
-  if (manifest.format_version() != kManifestFormatVersion) {
-    throw InputError("a manifest has format_version {}", manifest.format_version());
-  }
+  const pb::Manifest manifest = decode_manifest(object.content.view());
   if (const auto measured = parse_measured_manifest(timing, object, size_t{router} + 1);
       measured && !is_mostly_uncounted(timing, compute_counted_us(*measured))) {
     activity.local_flow_count = estimate_local_flow_count(router, *measured);
   }
-  activity.has_lost_records |= object.id.sequence != 0;
-  if (object.id.sequence != 0 ||
-      (manifest.record_budget() == 0 && !manifest.port_readings().empty())) {
-    return;
-  }
+  const ManifestKind kind = get_manifest_kind(object.id, manifest);
+  activity.has_lost_records |= kind == ManifestKind::kLostRecords;
+  if (kind != ManifestKind::kRecording) return;
   activity.first_pending_epoch =
       std::max(activity.first_pending_epoch,
                manifest.has_first_pending_epoch() ? manifest.first_pending_epoch() : UINT64_MAX);
-  activity.end_us = std::max(activity.end_us, manifest.measurement().end_us());
-  const pb::RecordingPeriod* last_period = nullptr;
-  for (const pb::RecordingPeriod& period : manifest.periods()) {
+  activity.end_us = std::max(activity.end_us, get_process_end_us(manifest));
+  const pb::VersionPeriod* last_period = nullptr;
+  for (const pb::VersionPeriod& period : manifest.versions()) {
     activity.may_record_from_start |= period.begin_us() <= timing.get_start_us(object.id.epoch);
-    activity.end_us = std::max(activity.end_us, period.end_us());
     if (last_period == nullptr || period.version() >= last_period->version()) last_period = &period;
   }
   if (last_period == nullptr) return;
   activity.recording_since_us =
       std::min(activity.recording_since_us, manifest.recording_since_us());
   activity.last_version = last_period->version();
-  activity.is_drained =
-      std::ranges::all_of(decode_range_table(router, last_period->ranges()),
-                          [](const ContextRanges& entry) { return entry.ranges.empty(); });
+  activity.is_drained = !last_period->has_ranges();
 }
 
 bool is_drained_by_version(const StoredObject& object, RouterId router) {

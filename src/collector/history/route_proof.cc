@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <functional>
 
-#include "common/protocol/manifest.pb.h"
+#include "common/protocol/manifest.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -39,9 +39,8 @@ bool RouteProof::may_share_path(const Context& first, const Context& second) con
 
 bool RouteProof::explains_manifest(const StoredObject& object) const {
   if (object.id.kind != ObjectKind::kManifest) return true;
-  pb::MeasuredManifest manifest;
-  return manifest.ParseFromArray(object.content.data(), static_cast<int>(object.content.size())) &&
-         std::ranges::all_of(manifest.observed_hops(), [&](uint32_t hops) {
+  const auto manifest = try_decode_manifest(object.content.view());
+  return manifest && std::ranges::all_of(manifest->observed_hops(), [&](uint32_t hops) {
            return explains_context(unpack_hops(object.id.source, hops));
          });
 }

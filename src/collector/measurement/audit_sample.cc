@@ -32,10 +32,10 @@ struct PathEnd {
 };
 
 using Observations = std::span<const Observation>;  // Those of one flow.
-using RouterManifests = std::vector<std::pair<RouterId, pb::MeasuredManifest>>;
+using RouterManifests = std::vector<std::pair<RouterId, pb::Manifest>>;
 
 // Such a manifest carries only port readings, and names no hash key.
-bool has_no_duration(const pb::MeasuredManifest& manifest) {
+bool has_no_duration(const pb::Manifest& manifest) {
   return manifest.measurement().begin_us() == manifest.measurement().end_us();
 }
 

@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-#include "common/protocol/format_versions.h"
+#include "common/protocol/manifest.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -28,16 +28,14 @@ bool has_valid_audit_list(const pb::Measurement& measurement) {
 
 }  // namespace
 
-std::optional<pb::MeasuredManifest> parse_measured_manifest(const Timing& timing,
-                                                            const StoredObject& object,
-                                                            size_t router_count) {
-  pb::MeasuredManifest manifest;
-  if (object.id.kind != ObjectKind::kManifest || object.id.source >= router_count ||
-      !manifest.ParseFromArray(object.content.data(), static_cast<int>(object.content.size())) ||
-      manifest.format_version() != kManifestFormatVersion || !manifest.has_measurement()) {
+std::optional<pb::Manifest> parse_measured_manifest(const Timing& timing,
+                                                    const StoredObject& object,
+                                                    size_t router_count) {
+  if (object.id.kind != ObjectKind::kManifest || object.id.source >= router_count)
     return std::nullopt;
-  }
-  const pb::Measurement& measurement = manifest.measurement();
+  std::optional<pb::Manifest> manifest = try_decode_manifest(object.content.view());
+  if (!manifest || !manifest->has_measurement()) return std::nullopt;
+  const pb::Measurement& measurement = manifest->measurement();
   if (measurement.begin_us() < timing.get_start_us(object.id.epoch) ||
       measurement.begin_us() > measurement.end_us() ||
       measurement.end_us() > timing.get_end_us(object.id.epoch) ||
@@ -47,7 +45,7 @@ std::optional<pb::MeasuredManifest> parse_measured_manifest(const Timing& timing
   return manifest;
 }
 
-int64_t compute_counted_us(const pb::MeasuredManifest& manifest) {
+int64_t compute_counted_us(const pb::Manifest& manifest) {
   const int64_t end_us = manifest.measurement().end_us();
   std::vector<std::pair<int64_t, int64_t>> drops = {{end_us, end_us}};
   for (const pb::DropPeriod& drop : manifest.drops()) {
@@ -63,12 +61,12 @@ int64_t compute_counted_us(const pb::MeasuredManifest& manifest) {
   return counted_us;
 }
 
-bool is_measurement_complete(const Timing& timing, const pb::MeasuredManifest& manifest) {
+bool is_measurement_complete(const Timing& timing, const pb::Manifest& manifest) {
   return compute_counted_us(manifest) == timing.epoch_us &&
          manifest.clock_error_us() <= timing.clock_error_us;
 }
 
-uint32_t estimate_local_flow_count(RouterId router, const pb::MeasuredManifest& manifest) {
+uint32_t estimate_local_flow_count(RouterId router, const pb::Manifest& manifest) {
   const pb::Measurement& measurement = manifest.measurement();
   const pb::AuditList& list = measurement.audit_list();
   std::set<uint64_t> fingerprints;

@@ -44,7 +44,7 @@ struct PortInterval {
 
 using IntervalsByPort = std::map<std::string, std::vector<PortInterval>>;
 
-void add_port_intervals(const Timing& timing, Epoch epoch, const pb::MeasuredManifest& manifest,
+void add_port_intervals(const Timing& timing, Epoch epoch, const pb::Manifest& manifest,
                         IntervalsByPort& intervals) {
   const auto add_interval = [&](const pb::PortMeasurement& port, int64_t begin_us, int64_t end_us,
                                 int64_t counted_us) {

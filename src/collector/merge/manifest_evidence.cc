@@ -7,7 +7,7 @@
 
 namespace flowstitch::collector {
 
-void ManifestEvidence::add_manifest(const ObjectId& id, const pb::KeyChangeManifest& manifest) {
+void ManifestEvidence::add_manifest(const ObjectId& id, const pb::Manifest& manifest) {
   has_raised_ttls_ = has_raised_ttls_ || std::ranges::any_of(manifest.key_changes().translators(),
                                                              &pb::Translator::raises_ttls);
   if (!manifest.has_discards()) return;

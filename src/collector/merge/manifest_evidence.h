@@ -14,7 +14,7 @@ namespace flowstitch::collector {
 // no discard is certain.
 class ManifestEvidence {
  public:
-  void add_manifest(const ObjectId& id, const pb::KeyChangeManifest& manifest);
+  void add_manifest(const ObjectId& id, const pb::Manifest& manifest);
 
   bool has_raised_ttls() const { return has_raised_ttls_; }
   // Sets has_single_arrivals and is_dropped in a part of the flow with `key`.

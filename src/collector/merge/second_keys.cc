@@ -3,12 +3,13 @@
 #include <algorithm>
 #include <cstring>
 #include <map>
+#include <set>
 #include <string>
 
+#include "common/base/error.h"
 #include "common/flow/translation.h"
 #include "common/flow/tunnel_protocols.h"
-#include "common/protocol/manifest.pb.h"
-#include "common/protocol/message.h"
+#include "common/protocol/manifest.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -19,25 +20,22 @@ NumericAddress decode_address(const std::string& bytes) {
   return make_numeric_address(address, bytes.size() == 4 ? 4 : 6);
 }
 
-// Whether `object` describes a process that saved a record of every packet that it translated in
+// Whether `manifest` describes a process that saved a record of every packet that it translated in
 // the epoch.
-bool has_all_translations(const StoredObject& object, const MergeInput& input, const Timing& timing,
-                          uint16_t shard) {
-  pb::Manifest manifest;
-  const std::string_view content = object.content.view();
-  if (!manifest.ParseFromArray(content.data(), static_cast<int>(content.size()))) return false;
+bool has_all_translations(const ObjectId& manifest_id, const pb::Manifest& manifest,
+                          const MergeInput& input, const Timing& timing, uint16_t shard) {
   const auto is_saved = [&](const pb::BatchReference& batch) {
-    ObjectId id = object.id;
+    ObjectId id = manifest_id;
     id.kind = ObjectKind::kBatch;
     id.sequence = batch.sequence();
     return batch.shard() != shard ||
            std::ranges::binary_search(input.get_batches(), id, {}, &StoredObject::id);
   };
-  const auto lasts_to_end = [&](const pb::RecordingPeriod& period) {
+  const auto lasts_to_end = [&](const pb::VersionPeriod& period) {
     return period.end_us() == timing.get_end_us(input.get_epoch());
   };
   return manifest.recording_since_us() <= timing.get_start_us(input.get_epoch()) &&
-         std::ranges::any_of(manifest.periods(), lasts_to_end) &&
+         std::ranges::any_of(manifest.versions(), lasts_to_end) &&
          std::ranges::all_of(manifest.drops(), &pb::DropPeriod::is_address_rewrite) &&
          manifest.retained_share() * kTranslationPriorityDivisor > 1 &&
          std::ranges::all_of(manifest.batches(), is_saved);
@@ -46,11 +44,13 @@ bool has_all_translations(const StoredObject& object, const MergeInput& input, c
 }  // namespace
 
 SecondKeys::SecondKeys(const MergeInput& input, const Timing& timing, uint16_t shard) {
-  const auto manifests = get_objects(input.snapshot, ObjectKind::kManifest);
+  std::set<uint32_t> complete_routers;
   std::map<uint32_t, TranslatedPrefixes> translators;
-  for (const StoredObject& object : manifests) {
+  for (const StoredObject& object : get_objects(input.snapshot, ObjectKind::kManifest)) {
     try {
-      const auto manifest = parse_proto<pb::KeyChangeManifest>(object.content.view());
+      const pb::Manifest manifest = decode_manifest(object.content.view());
+      if (has_all_translations(object.id, manifest, input, timing, shard))
+        complete_routers.insert(object.id.source);
       evidence_.add_manifest(object.id, manifest);
       for (const std::string& bytes : manifest.key_changes().tunnel_endpoints())
         tunnel_endpoints_.insert(decode_address(bytes));
@@ -67,10 +67,7 @@ SecondKeys::SecondKeys(const MergeInput& input, const Timing& timing, uint16_t s
   for (const auto& [router, prefixes] : translators) {
     if (prefixes.has_tunnel_peers()) tunnel_peers_.push_back(prefixes);
     if (!prefixes.has_translations()) continue;
-    const bool is_complete =
-        std::ranges::any_of(manifests, [&, source = router](const StoredObject& object) {
-          return object.id.source == source && has_all_translations(object, input, timing, shard);
-        });
+    const bool is_complete = complete_routers.contains(router);
     // The NAT router's clock may date the epoch's last packets in the next epoch.
     const int64_t since_us =
         is_complete ? timing.get_end_us(input.get_epoch()) - 2 * timing.clock_error_us : INT64_MIN;

@@ -46,6 +46,7 @@ void sample_pass(const Pass& pass, router::Sampler& sampler) {
 // `is_certain` states that no packet which counts as discarded can have left.
 pb::Manifest make_discard_manifest(bool is_certain) {
   pb::Manifest manifest;
+  manifest.set_format_version(1);
   manifest.mutable_discards()->set_includes_previous_epoch(true);
   if (!is_certain)
     manifest.mutable_discards()->add_uncertain_buckets(compute_discard_bucket(kUdpKey));
@@ -323,6 +324,7 @@ TEST(SampledMergeTest, TrustsNoDiscardOfAPreviousEpochThatTheManifestExcludes) {
 
 TEST(SampledMergeTest, CountsAPacketOnceWhoseTtlARouterRaisesBetweenTwoOwners) {
   pb::Manifest manifest;
+  manifest.set_format_version(1);
   manifest.mutable_key_changes()->add_translators()->set_raises_ttls(true);
   for (const int64_t time_us : {kSecondUs, kSampledTiming.epoch_us - 1}) {
     for (const int later_ttl : {60, 64}) {

@@ -43,7 +43,8 @@ class SecondKeysTest : public testing::Test {
     FlowRecord record{.key = key, .context = {previous, 2, kNoRouter}};
     record.parts = {{{1, 100, time_us_, time_us_}, {60, 60}}};
     save_batches(store, {.epoch = kKeyEpoch}, {record});
-    for (const auto& [router, manifest] : manifests) {
+    for (auto [router, manifest] : manifests) {
+      manifest.set_format_version(1);
       store.write_quorum(
           {{kKeyEpoch, ObjectKind::kManifest, router}, SharedBytes(manifest.SerializeAsString())});
     }
