@@ -143,6 +143,48 @@ std::string format_clock_errors(const Json& errors) {
   return format_section("Nodes whose clocks disagree with the others", "<<", rows);
 }
 
+// The cells HALF, 90% and LAST.
+TextRow format_percentiles(const Json& phase) {
+  TextRow cells;
+  for (const char* key : {"p50_seconds", "p90_seconds", "max_seconds"}) {
+    cells.push_back(fmt::format("{:.2f}", phase.at(key).get<double>()));
+  }
+  return cells;
+}
+
+std::string format_epoch_timeline(const Json& timeline) {
+  if (timeline.is_null()) return "";
+  std::vector<TextRow> rows = {{"PHASE", "NODES", "HALF", "90%", "LAST", "SLOWEST NODE"}};
+  for (const char* name : {"encoded", "saved", "merged", "reported"}) {
+    const Json& phase = timeline.at(name);
+    if (phase.is_null()) continue;
+    const TextRow cells = format_percentiles(phase);
+    rows.push_back({name, phase.at("node_count").dump(), cells[0], cells[1], cells[2],
+                    phase.at("slowest_node")});
+  }
+  const std::string start = format_time(timeline.at("start_us"));
+  return format_section(fmt::format("Seconds after the end of the epoch of {}", start), "<>>>><",
+                        rows);
+}
+
+std::string format_version_timeline(const Json& controller) {
+  const Json timeline = controller.is_null() ? Json() : controller.value("last_timeline", Json());
+  if (timeline.is_null() || timeline.at("delivered").is_null()) return "";
+  const auto format_seconds = [&](const char* key) {
+    return timeline.at(key).is_null() ? "-" : fmt::format("{:.2f}", timeline[key].get<double>());
+  };
+  const Json& delivery = timeline.at("delivered");
+  const TextRow cells = format_percentiles(delivery);
+  return format_section(
+      fmt::format("Seconds after the cause of version {} was detected",
+                  timeline.at("version").dump()),
+      ">>>>>><",
+      {{"SOLVED", "COMMITTED", "SENT", "DELIVERED TO HALF", "90%", "LAST", "SLOWEST ROUTER"},
+       {format_seconds("solved_seconds"), format_seconds("committed_seconds"),
+        format_seconds("sent_seconds"), cells[0], cells[1], cells[2],
+        delivery.at("slowest_router")}});
+}
+
 std::string format_revision(const Json& deployment, int64_t now_us) {
   std::string text = deployment.at("revision") == 0
                          ? "Revision      none published\n"
@@ -173,6 +215,8 @@ std::string format_revision(const Json& deployment, int64_t now_us) {
 std::string format_status_text(const std::string& body) {
   const Json status = Json::parse(body);
   return format_controller(status.at("controller"), status.at("time_us")) +
+         format_version_timeline(status.at("controller")) +
+         format_epoch_timeline(status.value("timeline", Json())) +
          format_clock_errors(status.value("clock_errors", Json::array())) +
          (status.contains("deployment")
               ? "\n" + format_revision(status["deployment"], status.at("time_us"))

@@ -1,6 +1,6 @@
 add_module(
-  MODULES collector/coverage collector/merge collector/versions common/api_client common/formats
-          common/revision
+  MODULES collector/coverage collector/merge collector/timeline collector/versions
+          common/api_client common/formats common/revision
   TEST_MODULES client/console)
 target_compile_definitions(flowstitch_collector_api PRIVATE FLOWSTITCH_VERSION="${PROJECT_VERSION}")
 

@@ -2,6 +2,7 @@
 
 #include "collector/api/api_context.h"
 #include "collector/api/revision_routes.h"
+#include "collector/api/timeline_routes.h"
 #include "collector/replication/replica_health.h"
 #include "collector/versions/version_service.h"
 
@@ -14,6 +15,7 @@ struct StatusSources {
   // Returns the body of another collector's /v1/replica. Throws Error after a short timeout.
   std::function<std::string(uint16_t collector_index)> fetch_replica_status;
   const RevisionServer& revisions;
+  const Timeline& timeline;
 };
 
 // /healthz, /v1/status, /v1/replica and /v1/versions.

@@ -165,6 +165,7 @@ MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {
     throw;
   }
   save_overlay(input.get_epoch(), overlay);
+  handle_merge_(input.get_epoch());
   trim_heap(max_free_heap_bytes);
   // The mapped file is preferred, because a caller may hold many epochs at once.
   const MergedEpochPointer saved = find_merged_epoch(input);

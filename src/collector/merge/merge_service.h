@@ -42,6 +42,9 @@ class MergeService {
   // Merges this replica's own objects, so that a later read_epochs finds the overlay.
   void prepare_epoch(Epoch epoch);
 
+  // `handler` is called after each merge, on its thread. Set it before any other call.
+  void set_merge_handler(std::function<void(Epoch)> handler) { handle_merge_ = std::move(handler); }
+
   const Timing& get_timing() const { return timing_; }
 
  private:
@@ -60,6 +63,7 @@ class MergeService {
   ObjectStore& store_;
   HistoryBuilder& history_builder_;
   const MergeOptions options_;
+  std::function<void(Epoch)> handle_merge_ = [](Epoch) {};
   std::mutex merge_mutex_;
 
   // The newest overlay, while it is being written or if the disk refused it.

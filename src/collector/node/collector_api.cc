@@ -80,6 +80,7 @@ class CollectorApi final : public ApiServices {
   CollectorApi(Deployment deployment, const ApiEnvironment& environment, const std::string& token)
       : deployment_(std::move(deployment)),
         store_(environment.store),
+        timeline_(environment.timeline),
         peers_(deployment_, environment.collector_index, token,
                std::bind_front(&NodeRuntime::is_partitioned, &environment.runtime)),
         history_builder_(deployment_.timing, load_initial_topology(deployment_),
@@ -107,6 +108,9 @@ class CollectorApi final : public ApiServices {
         billing_(context_, coverage_, merge_service_),
         misdated_queries_(context_, environment.misdated_store),
         routes_(make_routes(environment)) {
+    merge_service_.set_merge_handler([record_phase = environment.record_phase](Epoch epoch) {
+      record_phase(pb::PhaseTime::MERGED, epoch, /*is_complete=*/false);
+    });
     pipeline_.set_steps(make_steps(environment), store_, context_.get_time_us);
     pipeline_threads_.emplace(pipeline_);
   }
@@ -116,6 +120,7 @@ class CollectorApi final : public ApiServices {
   void collect_metrics(Metrics& metrics) const override {
     coverage_steps_.collect_metrics(metrics);
     pipeline_.collect_metrics(metrics);
+    collect_timeline_metrics(deployment_, timeline_, metrics);
   }
 
   void stop_background_work() override { pipeline_threads_.reset(); }
@@ -142,13 +147,14 @@ class CollectorApi final : public ApiServices {
         std::bind_front(&RetentionMonitor::get_first_retained_epoch, &retention_monitor_)};
     const StatusSources status_sources{environment.versions, environment.get_replica_health,
                                        std::bind_front(&PeerClients::fetch_replica_status, &peers_),
-                                       environment.revisions};
+                                       environment.revisions, timeline_};
     const PeerClocks peer_clocks{
         status_sources.fetch_replica_status,
         [get_health = environment.get_replica_health] { return get_health().open_epoch_start_us; }};
     const std::vector<ApiRoutes> route_groups = {
         refuse_epochs_before_shard(context_, make_coverage_routes(coverage_sources)),
         make_status_routes(context_, status_sources),
+        make_timeline_routes(context_, timeline_),
         make_revision_routes(context_, environment.revisions),
         make_shard_announcement_routes(context_),
         make_coverage_peer_routes(context_, merge_service_, periods_),
@@ -167,6 +173,7 @@ class CollectorApi final : public ApiServices {
 
   const Deployment deployment_;
   ObjectStore& store_;
+  const Timeline& timeline_;
   PeerClients peers_;
   HistoryBuilder history_builder_;
   ApiContext context_;

@@ -24,6 +24,8 @@ struct ApiEnvironment {
   std::function<ReplicaHealth()> get_replica_health;
   Step misdating_step;
   AddressIndexOptions address_index;
+  const Timeline& timeline;
+  std::function<void(Phase, Epoch, bool is_complete)> record_phase;  // Thread-safe. See PhaseTimer.
 };
 
 // The routes of the HTTP API and the services behind them, for one revision of the deployment.

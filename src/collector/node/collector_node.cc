@@ -109,6 +109,15 @@ void run_collector(const CollectorNodeOptions& options) {
       timing, [&] { return get_shard_open_epoch(timing, replica.get_health()); });
   RevisionServer revisions(deployment, self, options.node.data_directory, runtime.get_transport());
   ShardConfirmation shard_confirmation(options.index, first_shard_epoch, revisions, replica);
+  Timeline timeline(timing);
+  PhaseTimer phase_timer(timing, runtime.get_time_us(), [&](const Message& message) {
+    timeline.handle_message(runtime.get_time_us(), self, message);
+    runtime.send_to_collectors(message);
+  });
+  const auto record_phase = [&](Phase phase, Epoch epoch, bool is_complete) {
+    runtime.post_task(std::bind_front(&PhaseTimer::record_phase, &phase_timer,
+                                      runtime.get_time_us(), epoch, phase, is_complete));
+  };
   std::optional<ApiHost> api;
   const absl::Cleanup stop_threads = [&] {
     store.close();
@@ -122,7 +131,7 @@ void run_collector(const CollectorNodeOptions& options) {
       loaded,
       ApiEnvironment{options.index, runtime, dated_store, misdated_store, arrivals, versions,
                      revisions, std::bind_front(read_health, std::cref(replica), std::cref(disk)),
-                     misdating_step, options.address_index});
+                     misdating_step, options.address_index, timeline, record_phase});
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     // The replica refuses reads once a shard that it lacks is in use, which protects the services.
     if (!api->apply_deployment(next)) return false;
@@ -132,7 +141,7 @@ void run_collector(const CollectorNodeOptions& options) {
   };
   RevisionFollower follower(loaded, self, runtime, apply_deployment, &revisions);
   runtime.post_task([&] { store.open(); });
-  runtime.run({&replica, &versions, &*api, &revisions, &follower, &shard_confirmation},
+  runtime.run({&replica, &versions, &*api, &revisions, &follower, &shard_confirmation, &timeline},
               kCollectorTickUs);
 
   store.close();

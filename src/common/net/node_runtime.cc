@@ -54,6 +54,13 @@ class NodeRuntime::Implementation final : public Transport {
     if (!is_partitioned()) options_.host->send_message(transport_, destination, std::move(message));
   }
 
+  void send_to_collectors(const Message& message) {
+    for (size_t index = 0; index < transport_.get_deployment().collectors.size(); ++index) {
+      const NodeId collector{Role::kCollector, static_cast<uint16_t>(index)};
+      if (collector != self_) send_message(collector, message);
+    }
+  }
+
   size_t get_queued_bytes(NodeId destination) const override {
     return transport_.get_queued_bytes(destination);
   }
@@ -145,6 +152,10 @@ NodeRuntime::NodeRuntime(const Deployment& deployment, NodeId self, const Runtim
 NodeRuntime::~NodeRuntime() = default;
 
 Transport& NodeRuntime::get_transport() { return *implementation_; }
+
+void NodeRuntime::send_to_collectors(const Message& message) {
+  implementation_->send_to_collectors(message);
+}
 
 void NodeRuntime::apply_deployment(const Deployment& deployment) {
   implementation_->apply_deployment(deployment);

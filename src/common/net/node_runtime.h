@@ -26,8 +26,10 @@ class NodeRuntime {
   NodeRuntime(const Deployment& deployment, NodeId self, const RuntimeOptions& options);
   ~NodeRuntime();
 
-  // These two are for the event loop thread only.
+  // These three are for the event loop thread only.
   Transport& get_transport();
+  // Sends `message` to every collector but this node.
+  void send_to_collectors(const Message& message);
   // Adopts the nodes and addresses of `deployment`, which lacks no node, and rereads the
   // certificate. Throws Error.
   void apply_deployment(const Deployment& deployment);

@@ -19,6 +19,7 @@ enum class Channel : uint8_t {
   kVersion = 5,      // Between a router or controller and a collector's version service.
   kStatus = 6,       // Controller to collector.
   kRevision = 7,     // Between any node and a collector, for revisions of the deployment.
+  kTimeline = 8,     // Router or collector to collector.
 };
 
 struct Message {

@@ -1,1 +1,1 @@
-add_module(MODULES common/batch common/revision common/upload router/live router/sampling)
+add_module(MODULES common/batch common/revision common/timeline common/upload router/live router/sampling)

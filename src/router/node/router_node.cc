@@ -8,6 +8,7 @@
 #include "common/net/worker_executor.h"
 #include "common/revision/follower.h"
 #include "common/revision/node_files.h"
+#include "common/timeline/phase_timer.h"
 #include "router/node/event_log.h"
 #include "router/node/port_reporter.h"
 #include "router/node/recovery_directory.h"
@@ -101,8 +102,13 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   const Capture capture = open_capture(deployment, self.index, runtime.get_time_us());
   const int64_t start_us = runtime.get_time_us();
 
-  const auto log_result = [&](int64_t /*now_us*/, const UploadResult& result) {
-    if (event_log && result.is_saved && result.id.kind == ObjectKind::kBatch) {
+  PhaseTimer phase_timer(deployment.timing, start_us,
+                         std::bind_front(&NodeRuntime::send_to_collectors, &runtime));
+  const auto log_result = [&](int64_t now_us, const UploadResult& result) {
+    if (!result.is_saved) return;
+    if (result.id.kind == ObjectKind::kManifest) {
+      phase_timer.record_phase(now_us, result.id.epoch, pb::PhaseTime::SAVED);
+    } else if (event_log && result.id.kind == ObjectKind::kBatch) {
       event_log->log_saved_batch(result.id, result.record_count);
     }
   };
@@ -120,7 +126,12 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
       .transport = runtime.get_transport(),
       .source = *capture.source,
       .load_hash_keys = [&] { return load_hash_keys(node_directory); },
-      .handle_closed_epoch = std::bind_front(&Uploader::add_objects, &*uploader),
+      .handle_closed_epoch =
+          [&](int64_t now_us, std::vector<UploadObject> objects) {
+            phase_timer.record_phase(now_us, objects.back().object.id.epoch,
+                                     pb::PhaseTime::ENCODED);
+            uploader->add_objects(now_us, std::move(objects));
+          },
       .read_clock_error_us = capture.read_clock_error_us,
       .handle_recording_start =
           [&](int64_t now_us, uint32_t version) {
