@@ -7,8 +7,9 @@ namespace flowstitch::collector {
 
 RoutingState::RoutingState(std::vector<Link> links, std::vector<bool> is_edge,
                            const RoutingStatePointer& similar_state)
-    : topology_{{}, std::move(links)},
+    : topology_{std::vector<std::string>(is_edge.size()), std::move(links)},
       is_edge_(std::move(is_edge)),
+      routing_(similar_state ? Routing(topology_, similar_state->routing_) : Routing(topology_)),
       incoming_links_(is_edge_.size()),
       similar_state_(similar_state),
       columns_(is_edge_.size()) {

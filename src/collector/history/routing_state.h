@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "common/topology/routing.h"
 #include "common/topology/shortest_paths.h"
 #include "common/topology/topology.h"
 
@@ -25,6 +26,7 @@ class RoutingState {
   size_t get_router_count() const { return is_edge_.size(); }
   bool is_edge(RouterId router) const { return is_edge_[router]; }
   const std::vector<Link>& get_links() const { return topology_.links; }
+  const Routing& get_routing() const { return routing_; }
 
   // Indexed by source router; kUnreachableDistance where `target` is unreachable.
   std::span<const uint64_t> get_distances_to(RouterId target) const;
@@ -62,6 +64,7 @@ class RoutingState {
 
   Topology topology_;  // Without router names.
   std::vector<bool> is_edge_;
+  Routing routing_;
   std::vector<std::vector<Link>> incoming_links_;
   std::weak_ptr<const RoutingState> similar_state_;
   std::vector<Link> added_links_;  // Against similar_state_.

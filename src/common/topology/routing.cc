@@ -1,31 +1,198 @@
 #include "common/topology/routing.h"
 
-#include "common/topology/shortest_paths.h"
+#include <algorithm>
+#include <iterator>
+#include <optional>
+#include <utility>
+
+#include "common/topology/distance_update.h"
+#include "common/topology/link_graph.h"
 
 namespace flowstitch {
+namespace {
 
-Routing::Routing(const Topology& topology) : routes_(topology.get_router_count()) {
-  std::vector<std::vector<Link>> incoming_links(routes_.size());
-  std::vector<std::vector<Link>> outgoing_links(routes_.size());
-  for (const Link& link : topology.links) {
-    if (!link.is_up) continue;
-    incoming_links[link.target].push_back(link);
-    outgoing_links[link.source].push_back(link);
+using RoutesPointer = std::shared_ptr<const TargetRoutes>;
+
+std::vector<Link> select_up_links(const Topology& topology) {
+  std::vector<Link> links;
+  std::ranges::copy_if(topology.links, std::back_inserter(links), &Link::is_up);
+  return links;
+}
+
+// The greatest shift, up to 64 routers per block, with which a block's offsets fit 16 bits.
+int choose_block_shift(const LinkGraph& graph) {
+  size_t max_degree = 0;
+  for (RouterId router = 0; router < graph.get_router_count(); ++router) {
+    max_degree = std::max(max_degree, graph.get_outgoing(router).size());
   }
-  for (size_t target = 0; target < routes_.size(); ++target) {
-    TargetRoutes& routes = routes_[target];
-    ShortestPaths paths = find_shortest_paths(incoming_links, static_cast<RouterId>(target));
-    routes.routers_by_distance = std::move(paths.routers_by_distance);
-    routes.offsets.push_back(0);
-    for (const std::vector<Link>& links : outgoing_links) {
-      for (const Link& link : links) {
-        if (paths.distances[link.target] + link.weight == paths.distances[link.source]) {
-          routes.next_hops.push_back(link.target);
-        }
-      }
-      routes.offsets.push_back(static_cast<uint32_t>(routes.next_hops.size()));
+  int shift = 6;
+  while (shift > 0 && (max_degree + 1) << shift >= UINT16_MAX) --shift;
+  return shift;
+}
+
+// `append_next_hops(router, hops)` is called for each router of the block, in ascending order.
+// Returns `old_block`, which may be null, if it has the same content.
+template <typename AppendNextHops>
+TargetRoutes::Block build_block(size_t block_index, int block_shift, size_t router_count,
+                                const TargetRoutes::Block& old_block,
+                                const AppendNextHops& append_next_hops) {
+  thread_local std::vector<uint16_t> buffer;
+  std::vector<uint16_t>& content = buffer;
+  const size_t first = block_index << block_shift;
+  const size_t count = std::min(size_t{1} << block_shift, router_count - first);
+  content.resize(count + 1);
+  for (size_t index = 0; index < count; ++index) {
+    content[index] = static_cast<uint16_t>(content.size());
+    append_next_hops(static_cast<RouterId>(first + index), content);
+  }
+  content[count] = static_cast<uint16_t>(content.size());
+  if (old_block &&
+      std::ranges::equal(content, std::span(old_block.get(), old_block.get()[count]))) {
+    return old_block;
+  }
+  // NOLINTNEXTLINE(modernize-avoid-c-arrays)
+  auto block = std::make_shared<uint16_t[]>(content.size());
+  std::ranges::copy(content, block.get());
+  return block;
+}
+
+}  // namespace
+
+struct Routing::State {
+  struct Slot {
+    std::once_flag once;
+    RoutesPointer routes;
+  };
+
+  explicit State(const Topology& topology)
+      : links(select_up_links(topology)),
+        graph(topology.get_router_count(), links),
+        block_shift(choose_block_shift(graph)),
+        slots(topology.get_router_count()),
+        ready_routes(slots.size()) {}
+
+  void set_previous(const std::shared_ptr<State>& state);
+  RoutesPointer compute_routes(RouterId target) const;
+  RoutesPointer update_routes(const LinkGraph& old_graph, const RoutesPointer& old_routes) const;
+
+  // Shares blocks with `old_routes`, which may be null, and returns them if all blocks are shared.
+  template <typename AppendNextHops>
+  RoutesPointer build_routes(RouterId target, const RoutesPointer& old_routes,
+                             const AppendNextHops& append_next_hops) const {
+    std::vector<TargetRoutes::Block> blocks(((slots.size() - 1) >> block_shift) + 1);
+    for (size_t index = 0; index < blocks.size(); ++index) {
+      blocks[index] =
+          build_block(index, block_shift, slots.size(),
+                      old_routes ? old_routes->get_blocks()[index] : nullptr, append_next_hops);
+    }
+    if (old_routes && blocks == old_routes->get_blocks()) return old_routes;
+    return std::make_shared<TargetRoutes>(target, slots.size(), block_shift, std::move(blocks));
+  }
+
+  const std::vector<Link> links;
+  const LinkGraph graph;
+  const int block_shift;
+  std::vector<Slot> slots;
+  std::vector<std::atomic<const TargetRoutes*>> ready_routes;
+  std::weak_ptr<const State> previous;
+  std::optional<LinkChanges> changes;  // Against `previous`, if an incremental update applies.
+};
+
+void Routing::State::set_previous(const std::shared_ptr<State>& state) {
+  if (state->slots.size() != slots.size() || state->block_shift != block_shift) return;
+  previous = state;
+  for (RouterId router = 0; router < slots.size(); ++router) {
+    if (graph.accepts_traffic(router, kNoRouter) !=
+        state->graph.accepts_traffic(router, kNoRouter)) {
+      return;
     }
   }
+  changes.emplace();
+  std::ranges::set_difference(state->links, links, std::back_inserter(changes->removed));
+  std::ranges::set_difference(links, state->links, std::back_inserter(changes->added));
 }
+
+RoutesPointer Routing::State::compute_routes(RouterId target) const {
+  RoutesPointer old_routes;
+  const std::shared_ptr<const State> old_state = previous.lock();
+  if (old_state && old_state->ready_routes[target].load(std::memory_order_acquire) != nullptr) {
+    old_routes = old_state->slots[target].routes;
+    if (changes) return update_routes(old_state->graph, old_routes);
+  }
+  const std::vector<uint64_t> distances = graph.find_distances(target);
+  return build_routes(target, old_routes, [&](RouterId router, std::vector<RouterId>& hops) {
+    graph.append_next_hops(
+        router, target, [&](RouterId other) { return distances[other]; }, hops);
+  });
+}
+
+RoutesPointer Routing::State::update_routes(const LinkGraph& old_graph,
+                                            const RoutesPointer& old_routes) const {
+  const RouterId target = old_routes->get_target();
+  DistanceUpdate update(old_graph, *old_routes, graph, *changes);
+  const auto append_new_hops = [&](RouterId router, std::vector<RouterId>& hops) {
+    graph.append_next_hops(
+        router, target, [&](RouterId other) { return update.get_distance(other); }, hops);
+  };
+  std::vector<RouterId> changed_routers = update.find_candidate_routers();
+  std::vector<RouterId> new_hops;
+  std::erase_if(changed_routers, [&](RouterId router) {
+    new_hops.clear();
+    append_new_hops(router, new_hops);
+    return std::ranges::equal(new_hops, old_routes->get_next_hops(router));
+  });
+  if (changed_routers.empty()) return old_routes;
+
+  std::vector<TargetRoutes::Block> blocks = old_routes->get_blocks();
+  auto next_changed = changed_routers.begin();
+  const auto append_hops = [&](RouterId router, std::vector<RouterId>& hops) {
+    if (next_changed != changed_routers.end() && *next_changed == router) {
+      ++next_changed;
+      append_new_hops(router, hops);
+    } else {
+      for (const RouterId hop : old_routes->get_next_hops(router)) hops.push_back(hop);
+    }
+  };
+  while (next_changed != changed_routers.end()) {
+    const size_t index = *next_changed >> block_shift;
+    blocks[index] = build_block(index, block_shift, slots.size(), nullptr, append_hops);
+  }
+  return std::make_shared<TargetRoutes>(target, slots.size(), block_shift, std::move(blocks));
+}
+
+Routing::Routing(const Topology& topology)
+    : state_(std::make_shared<State>(topology)), ready_routes_(state_->ready_routes) {}
+
+Routing::Routing(const Topology& topology, const Routing& previous) : Routing(topology) {
+  state_->set_previous(previous.state_);
+}
+
+const TargetRoutes& Routing::compute_routes(RouterId target) const {
+  State::Slot& slot = state_->slots[target];
+  std::call_once(slot.once, [&] {
+    slot.routes = state_->compute_routes(target);
+    ready_routes_[target].store(slot.routes.get(), std::memory_order_release);
+  });
+  return *slot.routes;
+}
+
+void Routing::compute_all_routes(const ThreadOptions& options) const {
+  run_tasks(get_router_count(), options,
+            [this](size_t target, size_t) { get_routes(static_cast<RouterId>(target)); });
+}
+
+std::vector<RouterId> Routing::find_changed_targets(const Routing& other,
+                                                    const ThreadOptions& options) const {
+  std::vector<RouterId> targets(get_router_count(), kNoRouter);
+  run_tasks(targets.size(), options, [&](size_t index, size_t) {
+    const auto target = static_cast<RouterId>(index);
+    const TargetRoutes& other_routes = other.get_routes(target);
+    if (!get_routes(target).find_changed_routers(other_routes).empty()) targets[index] = target;
+  });
+  std::erase(targets, kNoRouter);
+  return targets;
+}
+
+const std::vector<Link>& Routing::get_links() const { return state_->links; }
 
 }  // namespace flowstitch

@@ -3,12 +3,9 @@
 #include <cstdint>
 #include <vector>
 
-#include "common/topology/topology.h"
+#include "common/topology/link_graph.h"
 
 namespace flowstitch {
-
-// Exceeds every path length, and leaves room for sums of distances.
-inline constexpr uint64_t kUnreachableDistance = uint64_t{1} << 56;
 
 struct ShortestPaths {
   std::vector<uint64_t> distances;            // To the target, indexed by RouterId.

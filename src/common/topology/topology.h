@@ -15,6 +15,9 @@ struct Link {
   RouterId target = 0;
   uint32_t weight = 1;  // At least 1.
   bool is_up = true;
+  // An overloaded router sends and receives traffic, but no route leads through it. One link that
+  // is up and has this set suffices.
+  bool is_source_overloaded = false;
 
   auto operator<=>(const Link&) const = default;
 };

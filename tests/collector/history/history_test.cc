@@ -94,12 +94,8 @@ void enumerate_mixed_walks(const EpochHistory& history, RouterId egress, Context
   std::set<RouterId> next_hops;
   if (context.router == egress) next_hops.insert(kNoRouter);
   for (const RoutingStatePointer& state : history.states) {
-    const auto distances = state->get_distances_to(egress);
-    for (const auto& [source, target, weight, is_up] : state->get_links()) {
-      if (source == context.router && distances[target] + weight == distances[source]) {
-        next_hops.insert(target);
-      }
-    }
+    const auto hops = state->get_routing().get_next_hops(context.router, egress);
+    next_hops.insert(hops.begin(), hops.end());
   }
   for (const RouterId next : next_hops) {
     context.next = next;

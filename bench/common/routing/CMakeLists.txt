@@ -1,0 +1,2 @@
+add_executable(routing_benchmark routing_benchmark.cc)
+target_link_libraries(routing_benchmark PRIVATE flowstitch_testbed_generator)
