@@ -139,6 +139,7 @@ EpochReportPointer ReportService::compute_report(const EpochSnapshotPointer& sna
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
   auto report = std::make_shared<EpochReport>(config_, *inputs,
                                               history_builder_.build_history(*inputs), &evidence_);
+  if (handle_report_) handle_report_(snapshot->epoch, has_all_manifests(config_, *snapshot));
   const std::lock_guard lock(mutex_);
   ++report_count_;
   total_compute_us_ += read_clock_us(CLOCK_MONOTONIC) - start_us;

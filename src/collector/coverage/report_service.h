@@ -16,8 +16,13 @@ namespace flowstitch::collector {
 // a quorum read. Thread-safe; the getters block and throw UnavailableError without a quorum.
 class ReportService {
  public:
+  using ReportHandler = std::function<void(Epoch, bool has_all_manifests)>;
+
   ReportService(const CoverageConfig& config, ObjectStore& store, HistoryBuilder& history_builder,
                 std::function<int64_t()> get_time_us);
+
+  // `handler` is called after each computed report, on its thread. Set it before any other call.
+  void set_report_handler(ReportHandler handler) { handle_report_ = std::move(handler); }
 
   // Blocks while another replica's clock may have passed a publication time that this one has not:
   // at most twice the clock error. Afterwards, the getters return what any replica has published.
@@ -62,6 +67,7 @@ class ReportService {
   ObjectStore& store_;
   HistoryBuilder& history_builder_;
   const std::function<int64_t()> get_time_us_;
+  ReportHandler handle_report_;
   ExternalEvidence evidence_{config_.timing, store_, config_.is_router_active};
 
   mutable std::mutex mutex_;

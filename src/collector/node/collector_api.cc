@@ -111,6 +111,7 @@ class CollectorApi final : public ApiServices {
     merge_service_.set_merge_handler([record_phase = environment.record_phase](Epoch epoch) {
       record_phase(pb::PhaseTime::MERGED, epoch, /*is_complete=*/false);
     });
+    reports_.set_report_handler(std::bind_front(environment.record_phase, pb::PhaseTime::REPORTED));
     pipeline_.set_steps(make_steps(environment), store_, context_.get_time_us);
     pipeline_threads_.emplace(pipeline_);
   }
