@@ -64,18 +64,21 @@ int64_t Scenario::get_clock_offset_us(ProcessId process) const {
   return static_cast<int64_t>(scale_fraction(fraction, 2 * clock_skew_us + 1)) - clock_skew_us;
 }
 
+void Scenario::LinkChange::apply_to(Topology& topology) const {
+  for (Link link : {*topology.find_link(source, target), *topology.find_link(target, source)}) {
+    if (kind == LinkChangeKind::kWeight) {
+      link.weight = weight;
+    } else {
+      link.is_up = kind == LinkChangeKind::kUp;
+    }
+    topology.set_link(link);
+  }
+}
+
 Topology Scenario::build_topology(size_t change_count) const {
   Topology result = topology;
   for (const LinkChange& change : std::span(link_changes).first(change_count)) {
-    for (Link link : {*result.find_link(change.source, change.target),
-                      *result.find_link(change.target, change.source)}) {
-      if (change.kind == LinkChangeKind::kWeight) {
-        link.weight = change.weight;
-      } else {
-        link.is_up = change.kind == LinkChangeKind::kUp;
-      }
-      result.set_link(link);
-    }
+    change.apply_to(result);
   }
   return result;
 }

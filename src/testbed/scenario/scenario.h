@@ -75,6 +75,8 @@ struct Scenario {
     RouterId source = 0;
     RouterId target = 0;
     uint32_t weight = 0;
+
+    void apply_to(Topology& topology) const;
   };
 
   struct Surge {

@@ -63,7 +63,7 @@ class CaptureTraffic final : public Traffic {
   }
 
   std::unique_ptr<PacketSchedule> make_schedule(size_t lane_index, size_t lane_count,
-                                                FlowPredicate /*is_needed*/) const override {
+                                                const FlowFilter* /*filter*/) const override {
     return std::make_unique<Schedule>(*this, lane_index, lane_count);
   }
 

@@ -7,38 +7,44 @@
 
 namespace flowstitch::testbed {
 
-// Finds the flows that a worker can skip, and those that no link change affects. Thread-safe.
+// Finds the packets that a worker can skip, because they arrive at none of its routers under any
+// mixture of the routes that the routers adopt. The tests are in the order of their cost, and each
+// may pass a flow that a later one rejects. Thread-safe.
 class FlowFilter {
  public:
+  // Which of a pair's flows may pass a local router at some time of the run.
+  enum class PairScope : uint8_t { kNone, kDetours, kAll };
+
   // `truth` must outlive the filter.
   FlowFilter(const GroundTruth& truth, std::span<const RouterId> local_routers);
 
-  // False only if no packet of the flow arrives at a local router, under any mixture of the routes
-  // that the routers adopt during the run.
-  bool may_pass_local_router(RouteSelector selector) const;
-  // Whether the flow's pair has the same shortest paths throughout the run.
-  bool has_constant_routes(RouteSelector selector) const {
-    return (get_flags(selector.source, selector.target) & kHasChangingRoute) == 0;
+  PairScope get_pair_scope(RouterId source, RouterId target) const;
+  bool has_detour(uint32_t ecmp_hash) const { return forwarding_.has_detour(ecmp_hash); }
+  // For the flow's packets that enter the network in `span`.
+  bool may_pass_local_router(RouteSelector selector, TimeSpan span) const;
+
+  // Loads what may_pass_local_router reads first.
+  void prefetch_pair(RouteSelector selector) const {
+    __builtin_prefetch(&flags_[selector.target * local_flags_.size() + selector.source]);
+    table_.prefetch_history(selector.source, selector.target);
   }
 
  private:
-  enum Flag : uint8_t {
-    kReachesLocalRouter = 1,
-    kHasChangingHops = 2,
-    kCanLoseRoute = 4,
-    kHasChangingRoute = 8
-  };
+  enum Flag : uint8_t { kReachesLocalRouter = 1, kCanLoseRoute = 2 };
 
-  void compute_flags(RouterId target);
-  uint8_t get_flags(RouterId router, RouterId target) const {
-    return flags_[target * local_flags_.size() + router];
+  void compute_flags(RouterId target, std::vector<std::vector<RouterId>>& previous_hops);
+  bool has_flag(RouterId router, RouterId target, uint8_t flags) const {
+    return (flags_[target * local_flags_.size() + router] & flags) != 0;
   }
-  bool search_routes(RouteSelector selector) const;
+  bool search_routes(RouteSelector selector, PeriodRange periods) const;
 
-  std::span<const RoutePeriod> periods_;
+  const RouteTable& table_;
   const Forwarding& forwarding_;
-  std::vector<bool> local_flags_;  // By RouterId.
-  std::vector<uint8_t> flags_;
+  std::vector<uint8_t> local_flags_;  // By RouterId.
+  std::vector<uint8_t> flags_;        // By target and router, over all periods.
+  // The periods whose routes a packet can take, by its ingress time >> time_shift_.
+  std::vector<PeriodRange> periods_by_time_;
+  int time_shift_;
 };
 
 }  // namespace flowstitch::testbed

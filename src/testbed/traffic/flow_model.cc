@@ -104,6 +104,19 @@ int64_t FlowModel::get_start_us(const Cohort& cohort, uint64_t flow_id) const {
   return cohort.start_span.begin_us + static_cast<int64_t>(offset_us);
 }
 
+uint64_t FlowModel::find_first_start(const Cohort& cohort, int64_t time_us) const {
+  uint64_t first_id = cohort.first_id;
+  for (uint64_t end_id = cohort.end_id; first_id < end_id;) {
+    const uint64_t middle_id = std::midpoint(first_id, end_id);
+    if (get_start_us(cohort, middle_id) < time_us) {
+      first_id = middle_id + 1;
+    } else {
+      end_id = middle_id;
+    }
+  }
+  return first_id;
+}
+
 bool FlowModel::is_active(const Cohort& cohort, uint64_t flow_id, size_t epoch_index) const {
   const double lifetime_rank = convert_to_share((flow_id + seed_) * kLifetimeFraction);
   double active_share = 1;

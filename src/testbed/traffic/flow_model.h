@@ -50,11 +50,22 @@ class FlowModel {
     return *std::ranges::upper_bound(cohorts_, flow_id, {}, &Cohort::end_id);
   }
 
+  const std::vector<PairSampler>& get_samplers() const { return samplers_; }
+
+  // The argument of PairSampler::select_route, which is linear in the id modulo 2^64.
+  uint64_t get_pair_fraction(uint64_t flow_id) const {
+    return (flow_id + seed_) * kGoldenRatioFraction;
+  }
+  uint32_t get_ecmp_hash(uint64_t flow_id) const {
+    return static_cast<uint32_t>(mix_bits(get_pair_fraction(flow_id)));
+  }
+  // The first id of the cohort that starts at `time_us` or later, or end_id.
+  uint64_t find_first_start(const Cohort& cohort, int64_t time_us) const;
+
   // In these methods, `cohort` must contain `flow_id`.
   RouteSelector select_route(const Cohort& cohort, uint64_t flow_id) const {
-    const uint64_t fraction = (flow_id + seed_) * kGoldenRatioFraction;
-    return samplers_[cohort.sampler_index].select_route(fraction,
-                                                        static_cast<uint32_t>(mix_bits(fraction)));
+    return samplers_[cohort.sampler_index].select_route(get_pair_fraction(flow_id),
+                                                        get_ecmp_hash(flow_id));
   }
   int64_t get_start_us(const Cohort& cohort, uint64_t flow_id) const;
   bool is_active(const Cohort& cohort, uint64_t flow_id, size_t epoch_index) const;

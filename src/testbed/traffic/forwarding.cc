@@ -50,10 +50,11 @@ Forwarding::Forwarding(const Scenario& scenario, const RouteTimeline& routes)
   policy_thresholds_[kDetour] = convert_to_threshold(scenario.detour_share);
   policy_thresholds_[kDiscard] = convert_to_threshold(scenario.discard_share);
   policy_thresholds_[kReentry] = convert_to_threshold(scenario.reentry_share);
-  if (scenario.detour_share > 0) waypoints_ = draw_waypoints(scenario);
+  if (scenario.detour_share > 0) waypoints_ = draw_waypoints(scenario, routes.get_table());
 
   const size_t leg_count = scenario.detour_share > 0 ? 2 : 1;
-  const size_t required_ttl = leg_count * routes.get_max_path_length() + 1 + kUpstreamHopLimit;
+  const size_t required_ttl =
+      leg_count * routes.get_table().get_max_path_length() + 1 + kUpstreamHopLimit;
   sender_ttl_ = *std::lower_bound(kSenderTtls.begin(), kSenderTtls.end() - 1, required_ttl);
   can_expire_without_loop_ = sender_ttl_ < required_ttl;
   scale_link_delays(scenario, leg_count);

@@ -36,11 +36,17 @@ class Forwarding {
     const uint64_t random = derive_random(seed_, selector.ecmp_hash);
     return is_drawn(random, kDetour) || is_drawn(random, kDiscard) || is_drawn(random, kReentry);
   }
+  bool has_detour(uint32_t ecmp_hash) const {
+    return is_drawn(derive_random(seed_, ecmp_hash), kDetour);
+  }
+  // kNoRouter if the pair's flows take no detour, even if has_detour is true.
+  RouterId get_pair_waypoint(RouterId source, RouterId target) const {
+    return waypoints_.empty() ? kNoRouter : waypoints_[source * router_count_ + target];
+  }
   // kNoRouter if the flow takes no detour.
   RouterId find_waypoint(RouteSelector selector) const {
-    return is_drawn(derive_random(seed_, selector.ecmp_hash), kDetour)
-               ? waypoints_[selector.source * router_count_ + selector.target]
-               : kNoRouter;
+    return has_detour(selector.ecmp_hash) ? get_pair_waypoint(selector.source, selector.target)
+                                          : kNoRouter;
   }
   bool has_reentry(RouteSelector selector) const {
     return is_drawn(derive_random(seed_, selector.ecmp_hash), kReentry);

@@ -57,8 +57,8 @@ bool GroundTruth::is_off_route(const RouterPath& path, int64_t time_us) const {
   const TimeSpan instant = {time_us, time_us + 1};
   if (forwarding_.find_stable_period(instant) != nullptr) return false;
   const int64_t margin_us = 2 * scenario_.epoch_us;
-  return routes_.is_routed_during({time_us - margin_us, time_us + margin_us}, path) &&
-         !routes_.is_routed_during(instant, path);
+  return !routes_.is_routed_during(instant, path) &&
+         routes_.is_routed_during({time_us - margin_us, time_us + margin_us}, path);
 }
 
 std::vector<TimeSpan> GroundTruth::list_off_route_spans(const TrafficFlow& flow, size_t epoch_index,

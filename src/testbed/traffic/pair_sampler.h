@@ -19,6 +19,13 @@ class PairSampler {
 
   double get_flow_count() const { return flow_count_; }
 
+  // A fraction selects the column scale_fraction(fraction, get_column_count()), and one of its
+  // pairs.
+  size_t get_column_count() const { return columns_.size(); }
+  std::span<const std::pair<RouterId, RouterId>> get_column_pairs(size_t index) const {
+    return columns_[index].pairs;
+  }
+
   // Requires get_flow_count() > 0.
   RouteSelector select_route(uint64_t fraction, uint32_t ecmp_hash) const {
     const Column& column = columns_[scale_fraction(fraction, columns_.size())];

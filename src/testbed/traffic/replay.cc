@@ -4,75 +4,20 @@
 #include <netinet/ip6.h>
 #include <unistd.h>
 
-#include <numeric>
+#include <utility>
 
 #include "common/base/parallel.h"
 #include "router/capture/link_layer.h"
 #include "testbed/traffic/arrival_queue.h"
+#include "testbed/traffic/replay_sizing.h"
 #include "testbed/traffic/ring_writer.h"
 
 namespace flowstitch::testbed {
 namespace {
 
-constexpr double kPacketRatePerThread = 0.75e6;
 constexpr int64_t kLookaheadUs = 100 * kMillisecondUs;  // A packet is written this long early.
 constexpr int64_t kStepUs = 8 * PacketSchedule::kSliceUs;
 constexpr int64_t kFullRingPollUs = 2 * kMillisecondUs;
-
-constexpr double kRingSeconds = 1.2;
-constexpr double kMeanEntryBytes = 68;
-constexpr double kMinRingBytes = 256 << 10;
-constexpr double kMaxTotalRingBytes = 0x1p32;
-constexpr uint64_t kRateSampleCount = 200'000;
-
-// Estimates each router's packets per second in its busiest epoch from a sample of flows.
-std::vector<double> estimate_packet_rates(const GroundTruth& truth) {
-  const Scenario& scenario = truth.get_scenario();
-  const uint64_t flow_count = truth.get_traffic().get_flow_count();
-  const uint64_t stride = flow_count / kRateSampleCount + 1;
-  const double rate_per_sample = static_cast<double>(stride) * scenario.mean_packets_per_flow /
-                                 convert_to_seconds(scenario.epoch_us);
-  std::vector<double> peak_rates(scenario.topology.get_router_count());
-  for (size_t epoch_index = 0; epoch_index < scenario.epoch_count; ++epoch_index) {
-    std::vector<double> rates(peak_rates.size());
-    for (uint64_t flow_id = 0; flow_id < flow_count; flow_id += stride) {
-      const TrafficFlow flow = truth.get_traffic().get_flow(flow_id);
-      for (const RouterPath& path : truth.list_paths(flow, epoch_index, epoch_index)) {
-        for (const RouterId router : path) {
-          if (!is_router(router)) continue;
-          rates[router] += rate_per_sample;
-          peak_rates[router] = std::max(peak_rates[router], rates[router]);
-        }
-      }
-    }
-  }
-  return peak_rates;
-}
-
-// Any router may receive a burst, so each ring also gets a share of the mean rate.
-std::vector<size_t> compute_ring_sizes(const GroundTruth& truth) {
-  const std::vector<double> rates = estimate_packet_rates(truth);
-  const double total_rate = std::accumulate(rates.begin(), rates.end(), 1.0);
-  const double burst_rate = total_rate / 2;
-  const double bytes_per_rate =
-      std::min(kRingSeconds * kMeanEntryBytes, kMaxTotalRingBytes / (total_rate + burst_rate));
-  std::vector<size_t> sizes;
-  for (const double rate : rates) {
-    const double bytes = (rate + burst_rate / static_cast<double>(rates.size())) * bytes_per_rate;
-    sizes.push_back(static_cast<size_t>(std::max(bytes, kMinRingBytes)));
-  }
-  return sizes;
-}
-
-size_t select_thread_count(const Scenario& scenario) {
-  double packet_count = 0;
-  for (const Demand& demand : scenario.demands) {
-    packet_count += demand.flow_count * scenario.mean_packets_per_flow;
-  }
-  const double rate = packet_count / convert_to_seconds(scenario.epoch_us);
-  return 1 + std::min<size_t>(static_cast<size_t>(rate / kPacketRatePerThread),
-                              get_usable_core_count(SIZE_MAX) / 2);
-}
 
 // `packet` must contain an IP header.
 size_t find_ttl_offset(const router::Packet& packet) {
@@ -88,15 +33,16 @@ size_t find_ttl_offset(const router::Packet& packet) {
 class Replay::Generator {
  public:
   Generator(const GroundTruth& truth, const Replay& replay, size_t lane_index, size_t lane_count,
-            const FlowPredicate& is_needed)
+            const FlowFilter* filter)
       : scenario_(truth.get_scenario()),
         replay_(replay),
-        schedule_(truth.get_traffic().make_schedule(lane_index, lane_count, is_needed)),
+        schedule_(truth.get_traffic().make_schedule(lane_index, lane_count, filter)),
         forwarding_(truth.get_forwarding()),
-        first_period_(truth.get_routes().get_periods()[0]),
-        max_path_length_(truth.get_routes().get_max_path_length()),
+        routes_(truth.get_routes()),
+        stable_routes_(routes_.get_table()),
+        max_path_length_(routes_.get_table().get_max_path_length()),
         destinations_(replay.rings_.size()),
-        routers_by_hop_(replay.rings_.size()) {
+        routers_by_hop_(max_path_length_ + 1) {
     for (RouterId router = 0; router < destinations_.size(); ++router) {
       if (!replay.rings_[router]) continue;
       destinations_[router] = {scenario_.get_clock_offset_us({ProcessRole::kRouter, router}), 0,
@@ -174,13 +120,13 @@ class Replay::Generator {
   void forward_batch(std::span<const router::Packet> packets,
                      std::span<const RouteSelector> selectors) {
     forwarded_count_ += packets.size();
-    const RoutePeriod* period =
-        forwarding_.find_stable_period({packets.front().time_us, packets.back().time_us + 1});
-    compute_paths(period, selectors);
+    stable_routes_.set_periods(routes_.find_periods(
+        {packets.front().time_us, packets.back().time_us + 1 + scenario_.path_delay_us}));
+    compute_paths(selectors);
     for (size_t index = 0; index < packets.size(); ++index) {
       const router::Packet& packet = packets[index];
       if (packet.time_us >= next_fault_us_) begin_pauses(packet.time_us);
-      if (routers_by_hop_[0][index] != kNoRouter) {
+      if (last_routers_[index] != kNoRouter) {
         forward_on_computed_path(packet, selectors[index], index);
       } else {
         forward_on_traced_path(packet, selectors[index]);
@@ -209,30 +155,27 @@ class Replay::Generator {
   }
 
   // Advances all packets by one hop at a time. The lookup loops have no branch or store address
-  // that depends on a lookup, so their cache misses overlap. The first router is kNoRouter for a
-  // packet that must be traced instead. `stable_period` is null while routers converge.
-  void compute_paths(const RoutePeriod* stable_period, std::span<const RouteSelector> selectors) {
-    const RoutePeriod& period = stable_period != nullptr ? *stable_period : first_period_;
+  // that depends on a lookup, so their cache misses overlap. The last router is kNoRouter for a
+  // packet that must be traced instead, because of a policy or of a route that is changing.
+  void compute_paths(std::span<const RouteSelector> selectors) {
     std::array<uint16_t, PacketSchedule::kBatchSize> active_indexes;
     size_t active_count = selectors.size();
     for (uint16_t index = 0; index < selectors.size(); ++index) {
-      const RouteSelector selector = selectors[index];
-      const bool is_stable =
-          stable_period != nullptr ||
-          (replay_.filter_.has_constant_routes(selector) && !forwarding_.can_expire_without_loop());
-      const bool is_routed =
-          is_stable && period.has_route(selector) && !forwarding_.has_policy(selector);
-      routers_by_hop_[0][index] = is_routed ? selector.source : kNoRouter;
+      const bool is_traced =
+          forwarding_.can_expire_without_loop() || forwarding_.has_policy(selectors[index]);
+      routers_by_hop_[0][index] = is_traced ? kNoRouter : selectors[index].source;
       active_indexes[index] = index;
     }
     for (size_t hop = 0; active_count > 0; ++hop) {
       const auto& routers = routers_by_hop_[hop];
       for (const uint16_t index : std::span(active_indexes).first(std::exchange(active_count, 0))) {
         active_indexes[active_count] = index;
+        last_routers_[index] = routers[index];
         active_count += routers[index] != kNoRouter && routers[index] != selectors[index].target;
       }
       for (const uint16_t index : std::span(active_indexes).first(active_count)) {
-        routers_by_hop_[hop + 1][index] = period.select_next_hop(selectors[index], routers[index]);
+        routers_by_hop_[hop + 1][index] =
+            stable_routes_.select_next_hop(selectors[index], routers[index]);
       }
     }
   }
@@ -289,11 +232,13 @@ class Replay::Generator {
   const Replay& replay_;
   std::unique_ptr<PacketSchedule> schedule_;
   const Forwarding& forwarding_;
-  const RoutePeriod& first_period_;
+  const RouteTimeline& routes_;
+  StableRoutes stable_routes_;
   size_t max_path_length_;
   ArrivalQueue queued_arrivals_;
   std::vector<Destination> destinations_;  // Indexed by RouterId.
   std::vector<std::array<RouterId, PacketSchedule::kBatchSize>> routers_by_hop_;
+  std::array<RouterId, PacketSchedule::kBatchSize> last_routers_{};
   std::vector<PacketHop> hops_;
   std::stop_token stop_token_;
   int64_t start_us_ = 0;
@@ -303,22 +248,21 @@ class Replay::Generator {
 };
 
 Replay::Replay(const GroundTruth& truth, std::span<const RouterId> routers, size_t thread_count)
-    : filter_(truth, routers),
-      rings_(truth.get_scenario().topology.get_router_count()),
-      running_flags_(rings_.size()) {
-  if (thread_count == 0) thread_count = select_thread_count(truth.get_scenario());
-  const std::vector<size_t> ring_sizes = compute_ring_sizes(truth);
+    : rings_(truth.get_scenario().topology.get_router_count()), running_flags_(rings_.size()) {
+  const ReplaySizing sizing = compute_replay_sizing(truth, routers);
+  if (thread_count == 0) thread_count = sizing.thread_count;
   for (const RouterId router : routers) {
-    rings_[router] = std::make_unique<RingMemory>(thread_count, ring_sizes[router] / thread_count);
+    rings_[router] =
+        std::make_unique<RingMemory>(thread_count, sizing.ring_sizes[router] / thread_count);
   }
-  FlowPredicate is_needed;
-  if (routers.size() < rings_.size()) {
-    is_needed = std::bind_front(&FlowFilter::may_pass_local_router, &filter_);
-  }
-  for (size_t index = 0; index < thread_count; ++index) {
-    generators_.push_back(
-        std::make_unique<Generator>(truth, *this, index, thread_count, is_needed));
-    threads_.emplace_back(std::bind_front(&Generator::run_replay, generators_.back().get()));
+  if (routers.size() < rings_.size()) filter_.emplace(truth, routers);
+  generators_.resize(thread_count);
+  run_tasks(thread_count, {thread_count}, [&](size_t index, size_t /*thread_index*/) {
+    generators_[index] = std::make_unique<Generator>(truth, *this, index, thread_count,
+                                                     filter_ ? &*filter_ : nullptr);
+  });
+  for (const auto& generator : generators_) {
+    threads_.emplace_back(std::bind_front(&Generator::run_replay, generator.get()));
   }
 }
 

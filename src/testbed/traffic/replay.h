@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <memory>
+#include <optional>
 #include <thread>
 #include <vector>
 
@@ -36,7 +37,7 @@ class Replay {
  private:
   class Generator;
 
-  FlowFilter filter_;
+  std::optional<FlowFilter> filter_;                // Unset if all routers are local.
   std::vector<std::unique_ptr<RingMemory>> rings_;  // By RouterId; null for other hosts' routers.
   std::vector<std::atomic<bool>> running_flags_;
   std::atomic<int64_t> start_us_ = 0;

@@ -1,49 +1,11 @@
 #include "testbed/traffic/route_timeline.h"
 
-#include <map>
-
-#include "common/topology/routing.h"
-
 namespace flowstitch::testbed {
 
-namespace {
-
-size_t compute_max_path_length(const Routing& routing, RouterId target) {
-  std::vector<size_t> lengths(routing.get_router_count(), 1);
-  for (const RouterId router : routing.get_routers_by_distance(target)) {
-    for (const RouterId next : routing.get_next_hops(router, target)) {
-      lengths[router] = std::max(lengths[router], lengths[next] + 1);
-    }
-  }
-  return std::ranges::max(lengths);
-}
-
-}  // namespace
-
-RoutePeriod::RoutePeriod(TimeSpan span, const Topology& topology) : span_(span) {
-  const Routing routing(topology);
-  std::vector<RouterId> hops;
-  for (RouterId router = 0; router < topology.get_router_count(); ++router) {
-    max_path_length_ = std::max(max_path_length_, compute_max_path_length(routing, router));
-    first_set_indexes_.push_back(static_cast<uint32_t>(hop_sets_.size()));
-    hop_sets_.emplace_back();
-    std::map<std::vector<RouterId>, uint16_t> numbers = {{{}, 0}};
-    for (RouterId target = 0; target < topology.get_router_count(); ++target) {
-      const std::span<const RouterId> next_hops = routing.get_next_hops(router, target);
-      hops.assign(next_hops.begin(), next_hops.end());
-      const auto [entry, is_new] = numbers.try_emplace(hops, numbers.size());
-      set_numbers_.push_back(entry->second);
-      if (!is_new) continue;
-      hop_sets_.push_back(
-          {static_cast<uint32_t>(hops_.size()), static_cast<uint32_t>(hops.size())});
-      hops_.insert(hops_.end(), hops.begin(), hops.end());
-    }
-  }
-}
-
 RouterId RouterState::select_next_hop(RouteSelector selector) const {
-  if (!period->has_route(selector)) return kDiscardHop;
-  const RouterId next = period->select_next_hop(selector, selector.source);
+  const std::span<const RouterId> hops = period->get_next_hops(selector.source, selector.target);
+  if (hops.empty()) return kDiscardHop;
+  const RouterId next = select_ecmp_hop(hops, selector.ecmp_hash, selector.source);
   bool is_up = true;
   for (const Scenario::LinkChange& change : pending_changes) {
     if (change.kind != LinkChangeKind::kWeight &&
@@ -54,11 +16,12 @@ RouterId RouterState::select_next_hop(RouteSelector selector) const {
   return is_up ? next : kDiscardHop;
 }
 
-RouteTimeline::RouteTimeline(const Scenario& scenario) : changes_(scenario.link_changes) {
-  for (size_t count = 0; count <= changes_.size(); ++count) {
+RouteTimeline::RouteTimeline(const Scenario& scenario)
+    : changes_(scenario.link_changes), table_(scenario) {
+  for (uint32_t count = 0; count <= changes_.size(); ++count) {
     const TimeSpan span = {count == 0 ? 0 : changes_[count - 1].time_us,
                            count == changes_.size() ? INT64_MAX : changes_[count].time_us};
-    periods_.emplace_back(span, scenario.build_topology(count));
+    periods_.emplace_back(table_, count, span);
   }
   std::vector<int64_t> times_us(scenario.topology.get_router_count());
   for (size_t index = 0; index < changes_.size(); ++index) {
@@ -74,9 +37,11 @@ RouteTimeline::RouteTimeline(const Scenario& scenario) : changes_(scenario.link_
   adoption_times_us_.emplace_back(times_us.size(), INT64_MAX);
 }
 
-size_t RouteTimeline::get_max_path_length() const {
-  return std::ranges::max_element(periods_, {}, &RoutePeriod::get_max_path_length)
-      ->get_max_path_length();
+PeriodRange RouteTimeline::find_periods(TimeSpan span) const {
+  const auto end =
+      std::ranges::lower_bound(changes_, span.end_us, {}, &Scenario::LinkChange::time_us);
+  return {static_cast<uint32_t>(count_converged_changes(span.begin_us)),
+          static_cast<uint32_t>(end - changes_.begin())};
 }
 
 RouterState RouteTimeline::get_state(RouterId router, int64_t time_us,

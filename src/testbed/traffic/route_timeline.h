@@ -4,34 +4,32 @@
 #include <span>
 #include <vector>
 
-#include "testbed/scenario/random.h"
-#include "testbed/traffic/traffic.h"
+#include "testbed/traffic/route_table.h"
 
 namespace flowstitch::testbed {
 
-// The shortest paths between two link changes, in a form that fits a CPU cache.
+// The routes between two link changes.
 class RoutePeriod {
  public:
-  RoutePeriod(TimeSpan span, const Topology& topology);
+  // `table` must outlive the period.
+  RoutePeriod(const RouteTable& table, uint32_t index, TimeSpan span)
+      : table_(&table), index_(index), span_(span) {}
 
   TimeSpan get_span() const { return span_; }
-  size_t get_max_path_length() const { return max_path_length_; }  // In routers.
 
   // Empty if `router` is `target` or has no route to it.
   std::span<const RouterId> get_next_hops(RouterId router, RouterId target) const {
-    const HopSet hops = hop_sets_[first_set_indexes_[router] + get_set_number(router, target)];
-    return {hops_.data() + hops.offset, hops.size};
+    return table_->get_next_hops(router, target, index_);
   }
 
   bool has_route(RouteSelector selector) const {
     return selector.source == selector.target ||
-           get_set_number(selector.source, selector.target) != 0;
+           !get_next_hops(selector.source, selector.target).empty();
   }
 
   // `router` must reach the target and differ from it.
   RouterId select_next_hop(RouteSelector selector, RouterId router) const {
-    const std::span<const RouterId> hops = get_next_hops(router, selector.target);
-    return hops[scale_fraction(derive_random(selector.ecmp_hash, router), hops.size())];
+    return select_ecmp_hop(get_next_hops(router, selector.target), selector.ecmp_hash, router);
   }
 
   // Calls `visit` with each router of the selected path, which must exist.
@@ -43,22 +41,9 @@ class RoutePeriod {
   }
 
  private:
-  struct HopSet {
-    uint32_t offset = 0;  // Into hops_.
-    uint32_t size = 0;
-  };
-
-  uint16_t get_set_number(RouterId router, RouterId target) const {
-    return set_numbers_[router * first_set_indexes_.size() + target];
-  }
-
+  const RouteTable* table_;
+  uint32_t index_;
   TimeSpan span_;
-  size_t max_path_length_ = 1;
-  // A router has few distinct sets of next hops. Its set number 0 is the empty set.
-  std::vector<uint16_t> set_numbers_;
-  std::vector<uint32_t> first_set_indexes_;  // Into hop_sets_, indexed by router.
-  std::vector<HopSet> hop_sets_;
-  std::vector<RouterId> hops_;
 };
 
 // How one router forwards at some time.
@@ -78,10 +63,15 @@ class RouteTimeline {
  public:
   // `scenario` must outlive the timeline.
   explicit RouteTimeline(const Scenario& scenario);
+  RouteTimeline(const RouteTimeline&) = delete;
+  RouteTimeline& operator=(const RouteTimeline&) = delete;
+
+  const RouteTable& get_table() const { return table_; }
 
   // Indexed by the number of preceding link changes. Periods may be empty.
   std::span<const RoutePeriod> get_periods() const { return periods_; }
-  size_t get_max_path_length() const;
+  // The periods whose routes or link states apply at some router during `span`.
+  PeriodRange find_periods(TimeSpan span) const;
 
   // The number of link changes that every router has adopted at `time_us`.
   size_t count_converged_changes(int64_t time_us) const {
@@ -100,6 +90,7 @@ class RouteTimeline {
 
  private:
   std::span<const Scenario::LinkChange> changes_;
+  RouteTable table_;
   std::vector<RoutePeriod> periods_;
   // By link change, then by router. A last row of INT64_MAX follows.
   std::vector<std::vector<int64_t>> adoption_times_us_;

@@ -107,20 +107,23 @@ SyntheticKeys::SyntheticKeys(const Scenario& scenario, const FlowModel& flows)
   if (scenario.prefix_count > 0) prefixes_.emplace(scenario);
 }
 
-Destination SyntheticKeys::select_server(uint64_t flow_id) const {
-  if (prefixes_) {
-    const FlowModel::Cohort& cohort = flows_.find_cohort(flow_id);
-    return prefixes_->select_destination(cohort, flow_id,
-                                         flows_.select_route(cohort, flow_id).target);
-  }
+Destination SyntheticKeys::select_server(const FlowModel::Cohort& cohort, uint64_t flow_id,
+                                         RouteSelector selector) const {
+  if (prefixes_) return prefixes_->select_destination(cohort, flow_id, selector.target);
   const uint64_t random = derive_random(seed_, flow_id);
   const bool is_ipv6 = convert_to_share(random) < ipv6_share_;
   return {make_address(draw_server_host(mix_bits(random)), is_ipv6), is_ipv6};
 }
 
 FlowKey SyntheticKeys::make_key(uint64_t flow_id) const {
+  const FlowModel::Cohort& cohort = flows_.find_cohort(flow_id);
+  return make_key(cohort, flow_id, flows_.select_route(cohort, flow_id));
+}
+
+FlowKey SyntheticKeys::make_key(const FlowModel::Cohort& cohort, uint64_t flow_id,
+                                RouteSelector selector) const {
   const uint64_t random = derive_random(seed_, flow_id);
-  const Destination server = select_server(flow_id);
+  const Destination server = select_server(cohort, flow_id, selector);
   const bool is_ipv6 = server.is_ipv6;
   const bool is_response = !prefixes_ && (random >> 4 & 1) != 0;
   const Service service = kServices[random % kServices.size()];
@@ -151,7 +154,7 @@ std::optional<uint64_t> SyntheticKeys::find_flow_id(const FlowKey& key) const {
   const uint64_t client =
       uint64_t{ntohl(host) & kClientHostMask} << kClientPortBits | port % kFirstClientPort;
   const uint64_t flow_id = (permute_id(client, kInverseGoldenRatio) - seed_) & kIdMask;
-  if (make_key(flow_id) != key) return std::nullopt;
+  if (flow_id >= flows_.get_flow_count() || make_key(flow_id) != key) return std::nullopt;
   return flow_id;
 }
 

@@ -26,9 +26,12 @@ class SyntheticKeys {
   // Both arguments must outlive the keys.
   SyntheticKeys(const Scenario& scenario, const FlowModel& flows);
 
-  Destination select_server(uint64_t flow_id) const;
+  // `cohort` and `selector` must be those of the flow.
+  Destination select_server(const FlowModel::Cohort& cohort, uint64_t flow_id,
+                            RouteSelector selector) const;
+  FlowKey make_key(const FlowModel::Cohort& cohort, uint64_t flow_id, RouteSelector selector) const;
   FlowKey make_key(uint64_t flow_id) const;
-  // Returns nullopt if make_key returns `key` for no id.
+  // Returns nullopt if make_key returns `key` for no flow.
   std::optional<uint64_t> find_flow_id(const FlowKey& key) const;
   // Calls `visit` with the ids in [first_id, end_id) whose keys are in `sample`, ascending.
   void visit_sampled_ids(uint64_t first_id, uint64_t end_id, FlowSample sample,

@@ -4,7 +4,7 @@
 #include <numeric>
 #include <utility>
 
-#include "testbed/traffic/flow_model.h"
+#include "testbed/traffic/flow_scanner.h"
 #include "testbed/traffic/synthetic_packet.h"
 #include "testbed/traffic/traffic.h"
 
@@ -19,52 +19,55 @@ constexpr int64_t kBlockUs = kSlicesPerBlock * PacketSchedule::kSliceUs;
 class SyntheticSchedule final : public PacketSchedule {
  public:
   SyntheticSchedule(const Scenario& scenario, const FlowModel& model, const SyntheticKeys& keys,
-                    size_t lane_index, size_t lane_count, FlowPredicate is_needed)
+                    size_t lane_index, size_t lane_count, const FlowFilter* filter)
       : scenario_(scenario),
         model_(model),
         keys_(keys),
         lane_count_(lane_count),
-        is_needed_(std::move(is_needed)),
+        filter_(filter),
+        scanner_(model, filter),
         block_buckets_(2 * scenario.epoch_us / kBlockUs + 2) {
-    for (uint32_t index = 0; index < model.get_cohorts().size(); ++index) {
-      const FlowModel::Cohort& cohort = model.get_cohorts()[index];
+    for (const FlowModel::Cohort& cohort : model.get_cohorts()) {
       uint64_t flow_id =
           cohort.first_id + (lane_index + lane_count - cohort.first_id % lane_count) % lane_count;
-      while (cohort.is_preexisting && take_flows(cohort, flow_id, INT64_MAX)) {
-        for (const uint64_t id : taken_flow_ids_) {
-          schedule_flow({id, 0}, model.make_train(cohort, id, 0).first_us);
-        }
-      }
+      if (!scanner_.has_candidates(cohort)) flow_id = cohort.end_id;
+      if (cohort.is_preexisting) start_flows(cohort, flow_id, cohort.end_id);
       next_flow_ids_.push_back(flow_id);
     }
   }
 
   void generate_slice(const Consumer& consume) override {
+    if (slice_end_us_ == block_end_us_) open_next_block();
+    std::vector<FlowCursor>& bucket = slice_buckets_[slice_end_us_ / kSliceUs % kSlicesPerBlock];
+    slice_end_us_ += kSliceUs;
     due_packets_.clear();
-    if (slice_begin_us_ == block_end_us_) open_next_block();
-    std::vector<FlowCursor>& bucket = slice_buckets_[slice_begin_us_ / kSliceUs % kSlicesPerBlock];
-    for (const FlowCursor& cursor : bucket) advance_flow(cursor);
+    for (const FlowCursor& cursor : bucket) {
+      advance_flow(model_.find_cohort(cursor.flow_id), cursor, /*is_new_train=*/false);
+    }
     bucket.clear();
-    start_flows();
+    start_new_flows();
     sort_due_packets();
     for (size_t first = 0; first < sorted_packets_.size(); first += kBatchSize) {
       const size_t count = std::min(kBatchSize, sorted_packets_.size() - first);
       generate_batch(std::span(sorted_packets_).subspan(first, count), consume);
     }
-    slice_begin_us_ += kSliceUs;
   }
 
  private:
   // The next packet of a flow.
   struct FlowCursor {
-    uint64_t flow_id;
-    uint16_t epoch_index;
-    uint16_t slice_index = 0;  // Within its block.
+    uint64_t flow_id : 40;
+    uint64_t slice_index : 8;  // Within its block.
+    uint64_t epoch_index : 16;
+    RouterId source;
+    RouterId target;
     uint32_t packet_index = 0;
   };
 
   struct DuePacket {
     uint64_t flow_id;
+    RouterId source;
+    RouterId target;
     uint32_t cohort_index;
     uint16_t offset_us;  // Within the slice.
     uint16_t length;
@@ -96,17 +99,30 @@ class SyntheticSchedule final : public PacketSchedule {
     block_end_us_ += kBlockUs;
   }
 
+  bool is_needed(const FlowCursor& cursor, const PacketTrain& train) const {
+    return filter_ == nullptr ||
+           filter_->may_pass_local_router(
+               {cursor.source, cursor.target, model_.get_ecmp_hash(cursor.flow_id)},
+               {train.first_us, train.get_time_us(train.packet_count - 1) + 1});
+  }
+
   // Makes the flow's packets in this slice due and schedules its next packet.
-  void advance_flow(FlowCursor cursor) {
-    const FlowModel::Cohort& cohort = model_.find_cohort(cursor.flow_id);
+  void advance_flow(const FlowModel::Cohort& cohort, FlowCursor cursor, bool is_new_train) {
     const auto cohort_index = static_cast<uint32_t>(&cohort - model_.get_cohorts().data());
-    for (; cursor.epoch_index < scenario_.epoch_count; ++cursor.epoch_index) {
+    for (; cursor.epoch_index < scenario_.epoch_count; ++cursor.epoch_index, is_new_train = true) {
       const PacketTrain train = model_.make_train(cohort, cursor.flow_id, cursor.epoch_index);
+      if (is_new_train && !is_needed(cursor, train)) {
+        cursor.packet_index = train.packet_count;
+        // The next train may take other routes, and is tested once the wheel can hold it.
+        if (!train.ends_flow && train.first_us >= slice_end_us_) {
+          return schedule_flow(cursor, train.first_us);
+        }
+      }
       for (; cursor.packet_index < train.packet_count; ++cursor.packet_index) {
         const int64_t time_us = train.get_time_us(cursor.packet_index);
-        if (time_us >= slice_begin_us_ + kSliceUs) return schedule_flow(cursor, time_us);
-        due_packets_.push_back({cursor.flow_id, cohort_index,
-                                static_cast<uint16_t>(time_us - slice_begin_us_),
+        if (time_us >= slice_end_us_) return schedule_flow(cursor, time_us);
+        due_packets_.push_back({cursor.flow_id, cursor.source, cursor.target, cohort_index,
+                                static_cast<uint16_t>(time_us % kSliceUs),
                                 cursor.packet_index == 0 ? train.first_length : train.length,
                                 get_tcp_flags(train, cursor.packet_index)});
       }
@@ -115,41 +131,32 @@ class SyntheticSchedule final : public PacketSchedule {
     }
   }
 
-  // Advances `flow_id` over a batch of the flows that start before `end_us`, and leaves the needed
-  // ones in taken_flow_ids_. Returns false if there was none to advance over.
-  bool take_flows(const FlowModel::Cohort& cohort, uint64_t& flow_id, int64_t end_us) {
-    taken_flow_ids_.clear();
-    const uint64_t last_id = flow_id + (kBatchSize - 1) * lane_count_;
-    const bool takes_whole_batch =
-        cohort.is_preexisting ||
-        (last_id < cohort.end_id && model_.get_start_us(cohort, last_id) < end_us);
-    while (taken_flow_ids_.size() < kBatchSize && flow_id < cohort.end_id &&
-           (takes_whole_batch || model_.get_start_us(cohort, flow_id) < end_us)) {
-      taken_flow_ids_.push_back(std::exchange(flow_id, flow_id + lane_count_));
+  // Starts this lane's flows in [flow_id, end_id) and advances `flow_id` over them.
+  void start_flows(const FlowModel::Cohort& cohort, uint64_t& flow_id, uint64_t end_id) {
+    constexpr size_t kPrefetchDistance = 8;
+    while (flow_id < end_id) {
+      const size_t count =
+          std::min(FlowScanner::kMaxScanCount, (end_id - flow_id + lane_count_ - 1) / lane_count_);
+      const auto candidates = scanner_.scan_flows(cohort, flow_id, count, lane_count_);
+      for (size_t index = 0; index < candidates.size(); ++index) {
+        if (filter_ != nullptr && index + kPrefetchDistance < candidates.size()) {
+          filter_->prefetch_pair(candidates[index + kPrefetchDistance].selector);
+        }
+        const auto& [id, selector] = candidates[index];
+        advance_flow(cohort, {id, 0, cohort.epoch_index, selector.source, selector.target},
+                     /*is_new_train=*/true);
+      }
+      flow_id += count * lane_count_;
     }
-    if (taken_flow_ids_.empty()) return false;
-    if (!is_needed_) return true;
-    std::ranges::transform(taken_flow_ids_, selectors_.begin(),
-                           [&](uint64_t id) { return model_.select_route(cohort, id); });
-    size_t needed_count = 0;
-    for (size_t index = 0; index < taken_flow_ids_.size(); ++index) {
-      taken_flow_ids_[needed_count] = taken_flow_ids_[index];
-      needed_count += is_needed_(selectors_[index]);
-    }
-    taken_flow_ids_.resize(needed_count);
-    return true;
   }
 
-  void start_flows() {
-    const int64_t end_us = slice_begin_us_ + kSliceUs;
+  void start_new_flows() {
     for (uint32_t index = first_open_cohort_; index < next_flow_ids_.size(); ++index) {
       const FlowModel::Cohort& cohort = model_.get_cohorts()[index];
-      if (scenario_.get_epoch_span(cohort.epoch_index).begin_us >= end_us) return;
+      if (scenario_.get_epoch_span(cohort.epoch_index).begin_us >= slice_end_us_) return;
       uint64_t& flow_id = next_flow_ids_[index];
-      while (take_flows(cohort, flow_id, end_us)) {
-        for (const uint64_t id : taken_flow_ids_) {
-          advance_flow({id, static_cast<uint16_t>(cohort.epoch_index)});
-        }
+      if (flow_id < cohort.end_id && cohort.start_span.begin_us < slice_end_us_) {
+        start_flows(cohort, flow_id, model_.find_first_start(cohort, slice_end_us_));
       }
       if (flow_id >= cohort.end_id && index == first_open_cohort_) ++first_open_cohort_;
     }
@@ -168,13 +175,11 @@ class SyntheticSchedule final : public PacketSchedule {
     const std::vector<FlowModel::Cohort>& cohorts = model_.get_cohorts();
     for (size_t index = 0; index < batch.size(); ++index) {
       const DuePacket& due = batch[index];
-      selectors_[index] = model_.select_route(cohorts[due.cohort_index], due.flow_id);
-    }
-    for (size_t index = 0; index < batch.size(); ++index) {
-      const DuePacket& due = batch[index];
-      const int64_t time_us = slice_begin_us_ + due.offset_us;
-      const uint16_t size = write_packet_headers(keys_.make_key(due.flow_id), due.length,
-                                                 due.tcp_flags, time_us, headers_[index]);
+      selectors_[index] = {due.source, due.target, model_.get_ecmp_hash(due.flow_id)};
+      const int64_t time_us = slice_end_us_ - kSliceUs + due.offset_us;
+      const FlowKey key = keys_.make_key(cohorts[due.cohort_index], due.flow_id, selectors_[index]);
+      const uint16_t size =
+          write_packet_headers(key, due.length, due.tcp_flags, time_us, headers_[index]);
       packets_[index] = {time_us, headers_[index].data(), size};
     }
     consume({packets_.data(), batch.size()}, {selectors_.data(), batch.size()});
@@ -184,9 +189,9 @@ class SyntheticSchedule final : public PacketSchedule {
   const FlowModel& model_;
   const SyntheticKeys& keys_;
   size_t lane_count_;
-  FlowPredicate is_needed_;
-  std::vector<uint64_t> taken_flow_ids_;
-  int64_t slice_begin_us_ = 0;
+  const FlowFilter* filter_;
+  FlowScanner scanner_;
+  int64_t slice_end_us_ = 0;  // Of the slice that is being generated, or of the last one.
   int64_t block_end_us_ = kBlockUs;
   std::array<std::vector<FlowCursor>, kSlicesPerBlock> slice_buckets_;
   std::vector<std::deque<FlowCursor>> block_buckets_;  // Two epochs, the longest gap within a flow.
@@ -215,8 +220,7 @@ class SyntheticTraffic final : public Traffic {
   FlowKey get_key(uint64_t flow_id) const override { return keys_.make_key(flow_id); }
 
   std::optional<uint64_t> find_flow_id(const FlowKey& key) const override {
-    const std::optional<uint64_t> flow_id = keys_.find_flow_id(key);
-    return flow_id < get_flow_count() ? flow_id : std::nullopt;
+    return keys_.find_flow_id(key);
   }
 
   void visit_flows(size_t epoch_index, FlowSample sample,
@@ -245,9 +249,9 @@ class SyntheticTraffic final : public Traffic {
   }
 
   std::unique_ptr<PacketSchedule> make_schedule(size_t lane_index, size_t lane_count,
-                                                FlowPredicate is_needed) const override {
+                                                const FlowFilter* filter) const override {
     return std::make_unique<SyntheticSchedule>(scenario_, model_, keys_, lane_index, lane_count,
-                                               std::move(is_needed));
+                                               filter);
   }
 
  private:

@@ -36,7 +36,7 @@ struct FlowSample {
   bool contains(const FlowKey& key) const { return contains(std::max(key.src_port, key.dst_port)); }
 };
 
-using FlowPredicate = std::function<bool(RouteSelector)>;
+class FlowFilter;
 
 // One generator thread's share of the packets.
 class PacketSchedule {
@@ -77,10 +77,10 @@ class Traffic {
   // `span` must lie within one epoch.
   virtual Counters count_packets(uint64_t flow_id, TimeSpan span) const = 0;
 
-  // The schedule of the flows whose id modulo `lane_count` is `lane_index`. If `is_needed` is set,
-  // it may omit the flows that fail it.
-  virtual std::unique_ptr<PacketSchedule> make_schedule(size_t lane_index, size_t lane_count,
-                                                        FlowPredicate is_needed = {}) const = 0;
+  // The schedule of the flows whose id modulo `lane_count` is `lane_index`. If `filter` is set,
+  // it may omit the packets that fail it.
+  virtual std::unique_ptr<PacketSchedule> make_schedule(
+      size_t lane_index, size_t lane_count, const FlowFilter* filter = nullptr) const = 0;
 };
 
 // `scenario` must outlive the result. Both throw InputError.

@@ -1,67 +1,68 @@
 #include "testbed/traffic/waypoints.h"
 
-#include <algorithm>
 #include <array>
-#include <set>
+#include <numeric>
+#include <utility>
 
-#include "common/topology/shortest_paths.h"
 #include "testbed/scenario/random.h"
 
 namespace flowstitch::testbed {
 namespace {
 
-using WaypointCandidates = std::array<RouterId, 8>;  // A rejected candidate becomes kNoRouter.
+constexpr size_t kWaypointCandidateCount = 8;
 
-// Indexed by target, then by source.
-std::vector<std::vector<uint64_t>> compute_all_distances(const Topology& topology) {
-  std::vector<std::vector<Link>> incoming_links(topology.get_router_count());
-  for (const Link& link : topology.links) {
-    if (link.is_up) incoming_links[link.target].push_back(link);
-  }
-  std::vector<std::vector<uint64_t>> distances;
-  for (RouterId target = 0; target < topology.get_router_count(); ++target) {
-    distances.push_back(find_shortest_paths(incoming_links, target).distances);
-  }
-  return distances;
-}
+// Finds out whether a router is on a route of a pair in any period.
+class RouteSearch {
+ public:
+  explicit RouteSearch(const RouteTable& table)
+      : table_(table), search_numbers_(table.get_router_count()) {}
 
-void reject_routed_candidates(const Topology& topology, const std::vector<Demand>& demands,
-                              std::vector<WaypointCandidates>& candidates) {
-  const std::vector<std::vector<uint64_t>> distances = compute_all_distances(topology);
-  for (size_t index = 0; index < demands.size(); ++index) {
-    const RouterId source = demands[index].source;
-    const std::vector<uint64_t>& target_distances = distances[demands[index].target];
-    for (RouterId& router : candidates[index]) {
-      if (router != kNoRouter &&
-          distances[router][source] + target_distances[router] == target_distances[source]) {
-        router = kNoRouter;
-      }
+  // Most routers are not even on a mixture of the periods' routes, which takes one search.
+  bool is_on_route(const Demand& demand, RouterId router, PeriodRange periods) {
+    if (!is_on_mixed_route(demand, router, periods)) return false;
+    const uint32_t middle = std::midpoint(periods.first, periods.last);
+    return periods.first == periods.last || is_on_route(demand, router, {periods.first, middle}) ||
+           is_on_route(demand, router, {middle + 1, periods.last});
+  }
+
+ private:
+  bool is_on_mixed_route(const Demand& demand, RouterId router, PeriodRange periods) {
+    search_numbers_[demand.source] = search_numbers_[demand.target] = ++search_number_;
+    pending_routers_.assign(1, demand.source);
+    while (!pending_routers_.empty() && search_numbers_[router] != search_number_) {
+      const RouterId current = pending_routers_.back();
+      pending_routers_.pop_back();
+      table_.visit_next_hops(current, demand.target, periods, [&](std::span<const RouterId> hops) {
+        for (const RouterId next : hops) {
+          if (std::exchange(search_numbers_[next], search_number_) == search_number_) continue;
+          pending_routers_.push_back(next);
+        }
+      });
     }
+    return search_numbers_[router] == search_number_;
   }
-}
+
+  const RouteTable& table_;
+  uint64_t search_number_ = 0;
+  std::vector<uint64_t> search_numbers_;  // Of the last search that visited each router.
+  std::vector<RouterId> pending_routers_;
+};
 
 }  // namespace
 
-std::vector<RouterId> draw_waypoints(const Scenario& scenario) {
-  const size_t router_count = scenario.topology.get_router_count();
+std::vector<RouterId> draw_waypoints(const Scenario& scenario, const RouteTable& table) {
+  const size_t router_count = table.get_router_count();
   RandomSequence random(scenario.derive_seed(RandomStream::kWaypoints));
-  std::vector<WaypointCandidates> candidates(scenario.demands.size());
-  for (WaypointCandidates& routers : candidates) {
-    for (RouterId& router : routers)
-      router = static_cast<RouterId>(random.draw_index(router_count));
-  }
-  std::set<std::vector<Link>> visited_states;
-  for (size_t count = 0; count <= scenario.link_changes.size(); ++count) {
-    const Topology topology = scenario.build_topology(count);
-    if (!visited_states.insert(topology.links).second) continue;
-    reject_routed_candidates(topology, scenario.demands, candidates);
-  }
+  RouteSearch search(table);
   std::vector<RouterId> waypoints(router_count * router_count, kNoRouter);
-  for (size_t index = 0; index < candidates.size(); ++index) {
-    const Demand& demand = scenario.demands[index];
-    const auto waypoint = std::ranges::find_if(candidates[index], is_router);
-    if (waypoint == candidates[index].end()) continue;
-    waypoints[demand.source * router_count + demand.target] = *waypoint;
+  for (const Demand& demand : scenario.demands) {
+    std::array<RouterId, kWaypointCandidateCount> candidates;
+    for (RouterId& id : candidates) id = static_cast<RouterId>(random.draw_index(router_count));
+    for (const RouterId router : candidates) {
+      if (search.is_on_route(demand, router, table.get_all_periods())) continue;
+      waypoints[demand.source * router_count + demand.target] = router;
+      break;
+    }
   }
   return waypoints;
 }

@@ -61,7 +61,7 @@ TEST(FlowFilter, KeepsEveryFlowThatPassesTheRouterAndDropsOthers) {
       std::vector<PacketHop> hops;
       truth.get_traffic().visit_flows(0, [&](uint64_t flow_id) {
         const RouteSelector selector = truth.get_traffic().get_flow(flow_id).selector;
-        if (filter.may_pass_local_router(selector)) return;
+        if (filter.may_pass_local_router(selector, scenario.get_epoch_span(0))) return;
         ++dropped_count;
         for (int64_t time_us = 0; time_us < scenario.epoch_us; time_us += 200 * kMillisecondUs) {
           truth.get_forwarding().trace_packet(selector, time_us, hops);

@@ -36,7 +36,7 @@ class PrefixModelTest : public testing::Test {
       SubnetTraffic& traffic = subnets_[key.dst_addr];
       ++traffic.flow_count;
       traffic.surge_flow_count += cohort.sampler_index != 0;
-      traffic.has_one_egress = keys.select_server(flow_id).has_one_egress;
+      traffic.has_one_egress = keys.select_server(cohort, flow_id, {0, egress}).has_one_egress;
       traffic.egresses.insert(egress);
       traffic.egresses_by_epoch[cohort.epoch_index].insert(egress);
     }
