@@ -21,15 +21,20 @@ if(FLOWSTITCH_SANITIZERS)
   target_link_libraries(precompiled_test PRIVATE GTest::gtest_main)
 endif()
 
-# add_unit_test(NAME SOURCE...) builds the GoogleTest program NAME_test.
+# add_test_program(NAME SOURCE...) builds the GoogleTest program NAME_test.
 add_custom_target(unit_tests)
-function(add_unit_test name)
+function(add_test_program name)
   add_executable(${name}_test ${ARGN})
   target_include_directories(${name}_test PRIVATE ${PROJECT_SOURCE_DIR})
   target_compile_options(${name}_test PRIVATE ${test_optimization_level})
   use_precompiled_header(${name}_test test)
   target_link_libraries(${name}_test PRIVATE GTest::gtest_main)
   add_dependencies(unit_tests ${name}_test)
+endfunction()
+
+# add_unit_test(NAME SOURCE...) also registers it with CTest, as one test.
+function(add_unit_test name)
+  add_test_program(${name} ${ARGN})
   add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
 endfunction()
 
@@ -62,6 +67,7 @@ function(add_module)
 
   file(GLOB sources CONFIGURE_DEPENDS *.cc *.h)
   file(GLOB schemas CONFIGURE_DEPENDS *.proto)
+  set(schema_outputs)
   foreach(schema IN LISTS schemas)
     cmake_path(GET schema STEM stem)
     set(outputs ${generated_directory}/${module}/${stem}.pb.cc
@@ -72,10 +78,14 @@ function(add_module)
               ${schema}
       DEPENDS ${schema})
     set_source_files_properties(${outputs} PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)
-    list(APPEND sources ${outputs})
+    list(APPEND schema_outputs ${outputs})
   endforeach()
 
-  add_library(${target} STATIC ${sources})
+  add_library(${target} STATIC ${sources} ${schema_outputs})
+  # As a part of the library, protoc would wait for the libraries below it, and so would every
+  # module that includes its headers.
+  add_custom_target(${target}_schemas DEPENDS ${schema_outputs})
+  add_dependencies(${target} ${target}_schemas)
   set_target_properties(${target} PROPERTIES LINKER_LANGUAGE CXX)
   use_precompiled_header(${target} module)
   add_dependencies(${target} check_role_includes)

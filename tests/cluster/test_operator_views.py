@@ -5,6 +5,7 @@ import json
 from urllib.parse import urlsplit
 
 import pytest
+from cluster_support import wait_until
 from restarted_router import EDGE_ROUTERS, RESTARTED_ROUTER, run_restart_scenario
 
 
@@ -39,6 +40,17 @@ def test_status_ranks_the_restarted_router_first(cluster):
     table = cluster.run_client(*arguments)
     assert f"{RESTARTED_ROUTER}  not_recording" in table
     assert f"controller-{status['controller']['leader_index']} leads" in table
+
+
+def test_timeline_has_every_node_in_every_phase(cluster):
+    def get_node_counts():
+        (timeline,) = cluster.get_json("/v1/timeline", 1, epoch=cluster.first_epoch)["epochs"]
+        phases = [timeline[name] for name in ("encoded", "saved", "merged", "reported")]
+        assert 0 < phases[0]["p50_seconds"] < phases[1]["p50_seconds"] <= phases[1]["max_seconds"]
+        return [phase and phase["node_count"] for phase in phases]
+
+    router_count = len(cluster.get_json("/v1/status")["controller"]["routers"])
+    wait_until(lambda: get_node_counts() == [router_count, router_count, 3, 3], 30)
 
 
 def send_request(cluster, method, target, token, **headers):

@@ -143,13 +143,9 @@ std::string format_clock_errors(const Json& errors) {
   return format_section("Nodes whose clocks disagree with the others", "<<", rows);
 }
 
-// The cells HALF, 90% and LAST.
-TextRow format_percentiles(const Json& phase) {
-  TextRow cells;
-  for (const char* key : {"p50_seconds", "p90_seconds", "max_seconds"}) {
-    cells.push_back(fmt::format("{:.2f}", phase.at(key).get<double>()));
-  }
-  return cells;
+// A phase that has not ended has no time.
+std::string format_phase_seconds(const Json& phase, const char* key) {
+  return phase.at(key).is_null() ? "-" : fmt::format("{:.2f}", phase.at(key).get<double>());
 }
 
 std::string format_epoch_timeline(const Json& timeline) {
@@ -158,9 +154,9 @@ std::string format_epoch_timeline(const Json& timeline) {
   for (const char* name : {"encoded", "saved", "merged", "reported"}) {
     const Json& phase = timeline.at(name);
     if (phase.is_null()) continue;
-    const TextRow cells = format_percentiles(phase);
-    rows.push_back({name, phase.at("node_count").dump(), cells[0], cells[1], cells[2],
-                    phase.at("slowest_node")});
+    rows.push_back({name, phase.at("node_count").dump(), format_phase_seconds(phase, "p50_seconds"),
+                    format_phase_seconds(phase, "p90_seconds"),
+                    format_phase_seconds(phase, "max_seconds"), phase.at("slowest_node")});
   }
   const std::string start = format_time(timeline.at("start_us"));
   return format_section(fmt::format("Seconds after the end of the epoch of {}", start), "<>>>><",
@@ -169,20 +165,21 @@ std::string format_epoch_timeline(const Json& timeline) {
 
 std::string format_version_timeline(const Json& controller) {
   const Json timeline = controller.is_null() ? Json() : controller.value("last_timeline", Json());
-  if (timeline.is_null() || timeline.at("delivered").is_null()) return "";
-  const auto format_seconds = [&](const char* key) {
-    return timeline.at(key).is_null() ? "-" : fmt::format("{:.2f}", timeline[key].get<double>());
-  };
+  if (timeline.is_null()) return "";
   const Json& delivery = timeline.at("delivered");
-  const TextRow cells = format_percentiles(delivery);
+  const Json& slowest_router = delivery.at("slowest_router");
   return format_section(
       fmt::format("Seconds after the cause of version {} was detected",
                   timeline.at("version").dump()),
       ">>>>>><",
       {{"SOLVED", "COMMITTED", "SENT", "DELIVERED TO HALF", "90%", "LAST", "SLOWEST ROUTER"},
-       {format_seconds("solved_seconds"), format_seconds("committed_seconds"),
-        format_seconds("sent_seconds"), cells[0], cells[1], cells[2],
-        delivery.at("slowest_router")}});
+       {format_phase_seconds(timeline, "solved_seconds"),
+        format_phase_seconds(timeline, "committed_seconds"),
+        format_phase_seconds(timeline, "sent_seconds"),
+        format_phase_seconds(delivery, "p50_seconds"),
+        format_phase_seconds(delivery, "p90_seconds"),
+        format_phase_seconds(delivery, "max_seconds"),
+        slowest_router.is_null() ? "-" : slowest_router}});
 }
 
 std::string format_revision(const Json& deployment, int64_t now_us) {
