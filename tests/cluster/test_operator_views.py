@@ -51,6 +51,8 @@ def test_timeline_has_every_node_in_every_phase(cluster):
 
     router_count = len(cluster.get_json("/v1/status")["controller"]["routers"])
     wait_until(lambda: get_node_counts() == [router_count, router_count, 3, 3], 30)
+    table = cluster.run_client("status")
+    assert "SLOWEST NODE" in table and "SLOWEST ROUTER" in table
 
 
 def send_request(cluster, method, target, token, **headers):

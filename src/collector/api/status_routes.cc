@@ -201,6 +201,7 @@ ApiResponse serve_status(const ApiContext& context, const StatusSources& sources
                  {"collector", context.collector_index},
                  {"controller", describe_controller(deployment, leader)},
                  {"deployment", describe_revision(context, sources.revisions)}};
+  status["timeline"] = describe_latest_timeline(deployment, sources.timeline);
   if (leader) {
     const uint32_t key_id = leader->status.requested_hash_key_id();
     status["controller"]["routers_without_requested_key"] =
