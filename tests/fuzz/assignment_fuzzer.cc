@@ -2,6 +2,7 @@
 #include "common/base/hash_ranges.h"
 #include "common/protocol/control.pb.h"
 #include "common/protocol/message.h"
+#include "router/sampling/claim_ledger.h"
 #include "router/sampling/selection.h"
 
 namespace flowstitch {
@@ -21,7 +22,12 @@ uint32_t find_reference_version(const router::RouterAssignment& assignment, uint
 // Compares the per-packet test with the reference on both sides of every range bound.
 void check_selection(const router::RouterAssignment& assignment) {
   router::ContextTable contexts(4096);
-  const router::Selection selection(assignment.versions, contexts);
+  router::ClaimLedger ledger;
+  ledger.apply_assignment(assignment, 0);
+  const std::vector<router::EffectiveClaim> claims = ledger.list_effective_claims();
+  std::vector<const router::RangesByHops*> sets;
+  for (const router::EffectiveClaim& claim : claims) sets.push_back(&claim.ranges);
+  const router::Selection selection(sets, contexts);
   for (const router::RouterVersionPointer& version : assignment.versions) {
     for (const auto& [hops, ranges] : version->ranges) {
       const router::ContextIndex context = contexts.find_or_add_context(hops);
@@ -29,7 +35,8 @@ void check_selection(const router::RouterAssignment& assignment) {
         for (const uint64_t bound : {range.begin - 1, range.begin, range.end - 1, range.end}) {
           const auto position = static_cast<uint32_t>(bound);
           const uint32_t expected = find_reference_version(assignment, hops, position);
-          if (selection.find_version(context, position) != expected) abort();
+          const uint32_t index = selection.find_set(context, position);
+          if ((index < claims.size() ? claims[index].version : 0) != expected) abort();
           if (selection.owns_position(context, position) != (expected != 0)) abort();
           if (expected != 0 && !selection.may_own(context, position)) abort();
         }

@@ -81,7 +81,7 @@ Counters sum_selected_packets(const Sampler& sampler) {
 int run_benchmark() {
   const Workload workload = generate_workload();
   Sampler sampler({.record_budget = kRecordBudget}, kHashKey);
-  sampler.set_versions({&workload.version, 1});
+  sampler.set_claims({{workload.version->number, workload.version->ranges}});
   const std::string table_path = fmt::format("/dev/shm/flowstitch-benchmark-{}", getpid());
   std::vector<double> rates;
   for (size_t epoch = 0; epoch < kEpochCount; ++epoch) {

@@ -55,8 +55,7 @@ bool measure_loss(double large_flow_share, const Workload& workload) {
   Sampler sampler({.record_budget = kRecordBudget, .large_flow_share = large_flow_share}, {1});
   const RangesByHops ranges = {{pack_hops(0, kSteadyPath), get_all_hashes()},
                                {pack_hops(0, kSurgePath), get_all_hashes()}};
-  sampler.set_versions(
-      std::array{std::make_shared<const RouterVersion>(RouterVersion{1, 0, ranges})});
+  sampler.set_claims({{1, ranges}});
   sampler.process_packets(workload.packets);
   std::array<double, 2> missing = workload.flow_counts;
   uint64_t missing_bytes = workload.byte_count;

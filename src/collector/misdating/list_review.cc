@@ -5,7 +5,7 @@
 #include <vector>
 
 #include "collector/misdating/misdated_list.h"
-#include "common/protocol/manifest.pb.h"
+#include "common/protocol/manifest.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -26,11 +26,9 @@ ReviewedRecordings describe_recordings(const EpochSnapshot& snapshot,
     ReviewedRecording& recording = recordings[{id.source, id.incarnation}];
     recording.is_listed |= listed_ids.contains(id);
     recording.has_unlisted_batch |= id.kind == ObjectKind::kBatch && !listed_ids.contains(id);
-    pb::MeasuredManifest manifest;
-    if (id.kind == ObjectKind::kManifest &&
-        manifest.ParseFromArray(content.data(), static_cast<int>(content.size()))) {
-      recording.clock_error_us = manifest.clock_error_us();
-    }
+    if (id.kind != ObjectKind::kManifest) continue;
+    if (const auto manifest = try_decode_manifest(content.view()))
+      recording.clock_error_us = manifest->clock_error_us();
   }
   return recordings;
 }

@@ -5,7 +5,7 @@
 
 namespace flowstitch {
 
-inline constexpr uint32_t kManifestFormatVersion = 1;
+inline constexpr uint32_t kManifestFormatVersion = 2;
 inline constexpr uint32_t kRoutingHistoryFormatVersion = 1;
 
 // Rises whenever the same objects can merge to other flows. That changes every revision, and so

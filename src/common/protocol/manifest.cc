@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/base/error.h"
+#include "common/base/hash_ranges.h"
 #include "common/protocol/message.h"
 #include "common/protocol/range_table.h"
 
@@ -27,7 +28,49 @@ bool explains_refusals(const pb::Manifest& manifest) {
          std::ranges::any_of(manifest.flood_prefixes(), has_shed);
 }
 
+// The union of the ranges of the `claims` for which is_selected(const Claim&) holds.
+pb::RangeTable encode_selected_ranges(std::span<const Claim> claims, const auto& is_selected) {
+  std::vector<ContextRanges> contexts;
+  for (const Claim& claim : claims) {
+    if (!is_selected(claim)) continue;
+    const Context context = unpack_hops(0, claim.hops);
+    if (contexts.empty() || contexts.back().context != context) contexts.push_back({context});
+    contexts.back().ranges.push_back(claim.range);
+  }
+  for (ContextRanges& entry : contexts) entry.ranges = normalize_ranges(std::move(entry.ranges));
+  return encode_range_table(contexts);
+}
+
 }  // namespace
+
+void downgrade_manifest(pb::Manifest& manifest) {
+  const std::vector<Claim> claims = decode_claims(manifest);
+  const auto is_evicted = [](const Claim& claim) { return claim.retained_share == 0; };
+  const auto add_period = [&](const pb::VersionPeriod& version, int64_t end_us,
+                              const auto& is_selected) {
+    pb::RecordingPeriod& period = *manifest.add_periods();
+    period.set_version(version.version());
+    period.set_begin_us(version.begin_us());
+    period.set_end_us(end_us);
+    *period.mutable_ranges() = encode_selected_ranges(claims, is_selected);
+  };
+  for (const pb::VersionPeriod& version : manifest.versions()) {
+    if (manifest.periods().empty() && std::ranges::any_of(claims, is_evicted))
+      add_period(version, version.begin_us(), is_evicted);
+    add_period(version, version.end_us(), [&](const Claim& claim) {
+      return version.has_ranges() && !is_evicted(claim) && claim.begin_us <= version.begin_us() &&
+             version.end_us() <= claim.end_us;
+    });
+  }
+  for (const Claim& claim : claims) {
+    if (!is_evicted(claim))
+      manifest.set_retained_share(std::min(manifest.retained_share(), claim.retained_share));
+  }
+  manifest.clear_versions();
+  manifest.clear_claims();
+  manifest.clear_flood_prefixes();
+  manifest.set_format_version(1);
+}
 
 void upgrade_manifest(pb::Manifest& manifest) {
   if (manifest.format_version() == 2) return;

@@ -38,5 +38,8 @@ int64_t get_process_end_us(const pb::Manifest& manifest);
 
 // Converts format 1 to format 2, and leaves format 2 unchanged. Throws InputError.
 void upgrade_manifest(pb::Manifest& manifest);
+// The reverse, for collectors of release 0.6.0. Format 1 has one retained share, so all claims get
+// the least one apart from those of evicted ranges.
+void downgrade_manifest(pb::Manifest& manifest);
 
 }  // namespace flowstitch

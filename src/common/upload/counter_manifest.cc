@@ -16,6 +16,7 @@ std::optional<StoredObject> make_counter_manifest(const StoredObject& original,
   pb::Manifest manifest;
   manifest.set_format_version(source.format_version());
   manifest.set_retained_share(1);
+  if (source.has_link()) *manifest.mutable_link() = source.link();
   manifest.set_clock_error_us(source.clock_error_us());
   *manifest.mutable_port_readings() = source.port_readings();
   pb::Measurement& measurement = *manifest.mutable_measurement();

@@ -23,6 +23,7 @@ void EpochExporter::add_closed_epoch(EpochState state) {
 }
 
 uint32_t EpochExporter::start_encoding(EpochState state) {
+  finish_manifest_(state.checkpoint);
   ClosedEpoch& epoch = epochs_.emplace_back(options_, std::move(state));
   const uint32_t record_count = epoch.encoder.get_record_count();
   const bool needs_thread = uses_threads_ && !epoch.encoder.is_complete();

@@ -19,11 +19,17 @@ class EpochExporter {
   // from any thread, once they would survive the end of the process.
   using UploadHandler =
       std::function<void(std::vector<UploadObject> objects, std::function<void()> remove_files)>;
+  // Receives each epoch once, before it is encoded. It may change a checkpoint that is not closed.
+  using CheckpointHandler = std::function<void(pb::EpochCheckpoint&)>;
   using ManifestHandler = std::function<void(Epoch, pb::Manifest&)>;
 
   // Without `uses_threads`, the call that adds an epoch also encodes it.
-  EpochExporter(const ExportOptions& options, bool uses_threads, UploadHandler handle_upload)
-      : options_(options), uses_threads_(uses_threads), handle_upload_(std::move(handle_upload)) {}
+  EpochExporter(const ExportOptions& options, bool uses_threads, CheckpointHandler finish_manifest,
+                UploadHandler handle_upload)
+      : options_(options),
+        uses_threads_(uses_threads),
+        finish_manifest_(std::move(finish_manifest)),
+        handle_upload_(std::move(handle_upload)) {}
 
   // Applies to the epochs that are added later.
   void set_shards(const ShardLayout& shards) { options_.shards = shards; }
@@ -69,6 +75,7 @@ class EpochExporter {
 
   ExportOptions options_;
   bool uses_threads_;
+  CheckpointHandler finish_manifest_;
   UploadHandler handle_upload_;
   ManifestHandler complete_manifest_;
   std::deque<ClosedEpoch> epochs_;  // There are several only after a recovery.

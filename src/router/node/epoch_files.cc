@@ -56,8 +56,8 @@ SharedBytes EpochFiles::save_batch(uint32_t sequence, std::string content) {
 
 pb::EpochCheckpoint EpochFiles::load_checkpoint() const {
   auto checkpoint = parse_proto<pb::EpochCheckpoint>(read_file(get_checkpoint_path()));
-  if (checkpoint.format_version() != kCheckpointFormatVersion) {
-    throw Error("{} has format version {}, expected {}", get_checkpoint_path(),
+  if (checkpoint.format_version() == 0 || checkpoint.format_version() > kCheckpointFormatVersion) {
+    throw Error("{} has format version {}, expected 1 to {}", get_checkpoint_path(),
                 checkpoint.format_version(), kCheckpointFormatVersion);
   }
   return checkpoint;

@@ -45,7 +45,8 @@ class EpochFiles {
   std::string directory_;
 };
 
-inline constexpr uint32_t kCheckpointFormatVersion = 1;
+// Format 1 differs only in that the manifest of an open epoch has format 1.
+inline constexpr uint32_t kCheckpointFormatVersion = 2;
 
 // An epoch that is not yet in the spool.
 struct EpochState {

@@ -5,6 +5,7 @@
 
 #include "common/base/error.h"
 #include "common/base/log.h"
+#include "common/protocol/manifest.h"
 #include "router/node/manifest_builder.h"
 
 namespace flowstitch::router {
@@ -17,6 +18,13 @@ void end_periods_at(int64_t time_us, google::protobuf::RepeatedPtrField<Period>&
     period.set_end_us(std::min(period.end_us(), time_us));
     if (period.begin_us() >= time_us) periods.DeleteSubrange(index, 1);
   }
+}
+
+void end_claims_at(int64_t time_us, pb::ClaimTable& table) {
+  std::vector<Claim> claims = decode_claim_table(table);
+  std::erase_if(claims, [&](const Claim& claim) { return claim.begin_us >= time_us; });
+  for (Claim& claim : claims) claim.end_us = std::min(claim.end_us, time_us);
+  table = encode_claim_table(normalize_claims(std::move(claims)));
 }
 
 void recover_measurement(const Timing& timing, EpochState& state) {
@@ -45,7 +53,9 @@ EpochState load_epoch(const Timing& timing, const EpochFiles& files) {
     return state;
   }
   const TableStatus& status = state.records->get_status();
-  end_periods_at(status.processed_us, *manifest.mutable_periods());
+  upgrade_manifest(manifest);
+  end_claims_at(status.processed_us, *manifest.mutable_claims());
+  end_periods_at(status.processed_us, *manifest.mutable_versions());
   end_periods_at(status.processed_us, *manifest.mutable_drops());
   write_overflow(status, manifest);
   recover_measurement(timing, state);
@@ -63,7 +73,7 @@ std::vector<EpochState> recover_epochs(const Timing& timing,
     EpochFiles files(entry.path());
     try {
       EpochState state = load_epoch(timing, files);
-      if (state.checkpoint.is_closed() || state.checkpoint.manifest().periods_size() > 0) {
+      if (state.checkpoint.is_closed() || state.checkpoint.manifest().versions_size() > 0) {
         epochs.push_back(std::move(state));
         continue;
       }

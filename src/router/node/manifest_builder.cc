@@ -3,7 +3,6 @@
 #include <set>
 #include <utility>
 
-#include "common/base/invariant.h"
 #include "common/batch/flow_fingerprint.h"
 #include "common/protocol/format_versions.h"
 
@@ -42,41 +41,11 @@ void write_link_readings(std::span<const LinkReading> links, pb::LinkReadings& r
 
 void write_overflow(const TableStatus& status, pb::Manifest& manifest) {
   manifest.set_retained_share(static_cast<double>(status.priority_threshold) / kHashSpaceSize);
+  for (pb::ClaimTerms& terms : *manifest.mutable_claims()->mutable_terms())
+    terms.set_retained_share(std::min(terms.retained_share(), manifest.retained_share()));
   manifest.set_refused_flow_count(std::llround(status.refusals.flow_count));
   manifest.set_refused_packet_count(status.refusals.packet_count);
   manifest.set_refused_byte_count(status.refusals.byte_count);
-}
-
-void ManifestBuilder::begin_period(int64_t time_us, RouterVersionPointer version) {
-  if (periods_.empty()) recording_since_us_ = time_us;
-  const uint32_t number = version->number;
-  CHECK_INVARIANT(periods_.empty() || number > periods_.rbegin()->first,
-                  "version {} follows version {}", number, periods_.rbegin()->first);
-  periods_[number] = {std::move(version), time_us};
-  ++revision_;
-}
-
-void ManifestBuilder::end_period(int64_t time_us, uint32_t version) {
-  periods_.at(version).end_us = time_us;
-  ++revision_;
-}
-
-void ManifestBuilder::end_all_periods(int64_t time_us) {
-  for (auto& [number, period] : periods_) period.end_us = std::min(period.end_us, time_us);
-  ++revision_;
-}
-
-std::vector<ReceivedVersion> ManifestBuilder::list_versions() const {
-  std::vector<ReceivedVersion> versions;
-  for (const auto& [number, period] : periods_)
-    versions.push_back({period.version, period.begin_us});
-  return versions;
-}
-
-const RangesByHops& ManifestBuilder::evict_ranges(const RangesByHops& ranges) {
-  add_context_ranges(ranges, evicted_ranges_);
-  ++revision_;
-  return evicted_ranges_;
 }
 
 void ManifestBuilder::add_drop(const CaptureDrop& drop) {
@@ -97,25 +66,22 @@ void ManifestBuilder::add_clock_error(Epoch last_epoch, int64_t error_us) {
   ++revision_;
 }
 
-void ManifestBuilder::write_periods(Epoch epoch, pb::Manifest& manifest) const {
-  const auto add_period = [&](uint32_t version, int64_t begin_us, int64_t end_us,
-                              const RangesByHops& ranges) {
-    pb::RecordingPeriod& message = *manifest.add_periods();
-    message.set_version(version);
-    message.set_begin_us(begin_us);
-    message.set_end_us(end_us);
-    *message.mutable_ranges() = encode_ranges(ranges);
-  };
-  bool needs_eviction_period = !evicted_ranges_.empty();
-  for (const auto& [number, period] : periods_) {
-    const int64_t begin_us = std::max(period.begin_us, timing_.get_start_us(epoch));
-    const int64_t end_us = std::min(period.end_us, timing_.get_end_us(epoch));
-    if (begin_us >= end_us) continue;
-    if (std::exchange(needs_eviction_period, false))
-      add_period(number, begin_us, begin_us, evicted_ranges_);
-    add_period(number, begin_us, end_us,
-               subtract_context_ranges(period.version->ranges, evicted_ranges_));
+void ManifestBuilder::write_claims(Epoch epoch, const ClaimLedger& claims,
+                                   pb::Manifest& manifest) const {
+  const int64_t epoch_start_us = timing_.get_start_us(epoch);
+  const int64_t epoch_end_us = timing_.get_end_us(epoch);
+  for (const RouterClaim& claim : claims.get_claims()) {
+    pb::VersionPeriod period;
+    period.set_version(claim.version->number);
+    period.set_begin_us(std::max(claim.begin_us, epoch_start_us));
+    period.set_end_us(std::min(claim.get_end_us(), epoch_end_us));
+    period.set_has_ranges(std::ranges::any_of(
+        claim.version->ranges, [](const auto& entry) { return !entry.second.empty(); }));
+    if (period.begin_us() < period.end_us()) *manifest.add_versions() = std::move(period);
   }
+  *manifest.mutable_claims() =
+      encode_claim_table(claims.list_stated_claims(epoch_start_us, epoch_end_us));
+  manifest.set_recording_since_us(claims.get_recording_since_us());
 }
 
 void ManifestBuilder::write_drops(Epoch epoch, pb::Manifest& manifest) const {
@@ -132,14 +98,14 @@ void ManifestBuilder::write_drops(Epoch epoch, pb::Manifest& manifest) const {
 }
 
 pb::Manifest ManifestBuilder::describe_epoch(Epoch epoch, const Sampler& sampler,
+                                             const ClaimLedger& claims,
                                              uint32_t hash_key_id) const {
   pb::Manifest manifest = earlier_;
   manifest.set_format_version(kManifestFormatVersion);
   manifest.set_record_budget(record_budget_);
   manifest.set_hash_key_id(hash_key_id);
-  manifest.set_recording_since_us(recording_since_us_);
   manifest.set_first_pending_epoch(0);
-  write_periods(epoch, manifest);
+  write_claims(epoch, claims, manifest);
   write_drops(epoch, manifest);
   write_overflow(sampler.get_table().get_status(), manifest);
   sampler.get_meter().write_settings(*manifest.mutable_measurement());
@@ -157,16 +123,8 @@ pb::Manifest ManifestBuilder::describe_epoch(Epoch epoch, const Sampler& sampler
   return manifest;
 }
 
-pb::Manifest ManifestBuilder::finish_epoch(Epoch epoch, const Sampler& sampler,
-                                           uint32_t hash_key_id) {
-  pb::Manifest manifest = describe_epoch(epoch, sampler, hash_key_id);
-  forget_epoch(epoch);
-  return manifest;
-}
-
 void ManifestBuilder::forget_epoch(Epoch epoch) {
   const int64_t epoch_end_us = timing_.get_end_us(epoch);
-  std::erase_if(periods_, [&](const auto& entry) { return entry.second.end_us <= epoch_end_us; });
   std::erase_if(drops_, [&](const CaptureDrop& drop) { return drop.end_us <= epoch_end_us; });
   for (CaptureDrop& drop : drops_) {
     // The first epoch of a drop takes all of its packets.
@@ -174,7 +132,6 @@ void ManifestBuilder::forget_epoch(Epoch epoch) {
   }
   clock_errors_us_.erase(clock_errors_us_.begin(), clock_errors_us_.upper_bound(epoch));
   earlier_ = {};
-  evicted_ranges_.clear();
   ++revision_;
 }
 

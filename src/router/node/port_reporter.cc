@@ -4,8 +4,6 @@
 #include <utility>
 #include <vector>
 
-#include "common/protocol/format_versions.h"
-
 namespace flowstitch::router {
 namespace {
 
@@ -27,7 +25,8 @@ void add_port_readings(const std::shared_ptr<PortCounters>& ports, Epoch epoch,
 
 pb::Manifest make_port_manifest(const Timing& timing, Epoch epoch) {
   pb::Manifest manifest;
-  manifest.set_format_version(kManifestFormatVersion);
+  // It has no claims, and is written before the release of any collector is known.
+  manifest.set_format_version(1);
   manifest.set_retained_share(1);
   manifest.set_clock_error_us(timing.clock_error_us);
   manifest.mutable_measurement()->set_begin_us(timing.get_start_us(epoch));

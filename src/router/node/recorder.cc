@@ -59,6 +59,7 @@ void Recorder::resume_epoch(EpochState state) {
   const pb::EpochCheckpoint& checkpoint = state.checkpoint;
   for (const uint32_t hops : checkpoint.context_hops()) sampler_.add_context(hops);
   manifest_.resume_epoch(checkpoint.manifest());
+  claims_.inherit_claims(decode_claim_table(checkpoint.manifest().claims()));
   is_resumed_epoch_ = true;
   files_ = std::move(state.files);
   TrafficMeter& meter = sampler_.get_meter();
@@ -118,7 +119,7 @@ void Recorder::process_packets(int64_t now_us) {
 }
 
 void Recorder::stop_recording() {
-  manifest_.end_all_periods(processed_us_);
+  claims_.end_all_claims(processed_us_);
   sampler_.get_meter().set_process_end(processed_us_);
   EpochState state = finish_epoch();
   state.records = sampler_.start_epoch(timing_.get_end_us(epoch_),
@@ -164,7 +165,7 @@ void Recorder::record_packets(std::span<const Packet> packets) {
   const size_t margin =
       std::clamp<size_t>(table.get_capacity() / kFullTableMarginDivisor, 1, kReadPacketCount);
   while (!packets.empty()) {
-    if (!table.has_free_slots(margin)) revoke_inactive_versions();
+    if (!table.has_free_slots(margin)) revoke_optional_claims();
     if (!table.has_free_slots(margin)) evict_moved_ranges();
     size_t count = packets.size();
     while (table.has_free_slots(margin) && !table.has_free_slots(count)) count /= 2;
@@ -175,16 +176,17 @@ void Recorder::record_packets(std::span<const Packet> packets) {
 
 void Recorder::evict_moved_ranges() {
   if (!range_eviction_policy_.is_attempt_due(limit_us_)) return;
-  const std::vector<ReceivedVersion> versions = manifest_.list_versions();
+  const std::vector<ReceivedVersion> versions = claims_.list_versions();
   const std::optional<RangeEviction> eviction =
       range_eviction_policy_.choose_eviction(limit_us_, versions, [&](const RangesByHops& ranges) {
-        // The periods of a crashed predecessor still claim the earlier records.
+        // The claims of a crashed predecessor still cover the earlier records.
         return sampler_.list_evictable_records(ranges, versions.front().receipt_us);
       });
   if (!eviction) return;
-  const RangesByHops& ranges = manifest_.evict_ranges(eviction->ranges);
-  update_checkpoint();  // It must stop claiming the records before they are evicted.
-  sampler_.evict_ranges(ranges, eviction->slots);
+  claims_.evict_ranges(eviction->ranges);
+  update_checkpoint();
+  sampler_.evict_records(eviction->slots);
+  sampler_.set_claims(claims_.list_effective_claims());
 }
 
 // The closed and the open epoch together take little more memory than one full table, unless
@@ -210,9 +212,8 @@ void Recorder::apply_boundary(int64_t boundary_us, int64_t now_us) {
   }
   // A version that arrives after its cutover time is split on receipt.
   while (!scheduled_cutovers_.empty() && scheduled_cutovers_.begin()->first <= processed_us_) {
-    auto [lost, gained] =
-        std::move(scheduled_cutovers_.extract(scheduled_cutovers_.begin()).mapped());
-    sampler_.split_at_cutover(std::move(lost), std::move(gained));
+    const auto entry = scheduled_cutovers_.extract(scheduled_cutovers_.begin());
+    sampler_.split_at_cutover(entry.mapped().lost, entry.mapped().gained);
   }
   select_hash_keys();
 }
@@ -262,17 +263,19 @@ void Recorder::update_checkpoint() {
   sampler_.visit_contexts([&](uint32_t /*hops*/, const ContextTraffic& traffic) {
     observed_count += traffic.is_observed;
   });
-  const std::pair state(manifest_.get_revision(), observed_count);
+  const std::tuple state(claims_.get_revision(), manifest_.get_revision(), observed_count);
   if (std::exchange(checkpoint_state_, state) == state) return;
   pb::EpochCheckpoint checkpoint =
-      make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, hash_key_.id));
+      make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, claims_, hash_key_.id));
   *checkpoint.mutable_assignment() = encode_assignment(assignment_);
   if (key_changes_) *checkpoint.mutable_manifest()->mutable_key_changes() = *key_changes_;
   files_.save_checkpoint(checkpoint);
 }
 
 EpochState Recorder::finish_epoch() {
-  EpochState state{make_checkpoint(manifest_.finish_epoch(epoch_, sampler_, hash_key_.id)), files_};
+  EpochState state{
+      make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, claims_, hash_key_.id)), files_};
+  manifest_.forget_epoch(epoch_);
   handle_epoch_end_(epoch_, sampler_, *state.checkpoint.mutable_manifest());
   write_measurement(sampler_.get_meter(), sampler_.get_table(), state.checkpoint);
   const auto links = source_.take_link_readings();
@@ -297,9 +300,6 @@ void Recorder::finish_previous_measurement() {
 }
 
 void Recorder::close_epoch(int64_t now_us) {
-  for (auto& [version, deactivation_us] : deactivation_times_us_) deactivation_us = processed_us_;
-  end_inactive_periods();
-  stop_inactive_versions();
   range_eviction_policy_.close_epoch(sampler_.get_record_count());
   EpochState closed = finish_epoch();
   ++epoch_;
@@ -310,10 +310,12 @@ void Recorder::close_epoch(int64_t now_us) {
     limit_us_ = processed_us_ = timing_.get_start_us(epoch_);
   }
   closed.records = open_new_epoch();
+  claims_.start_next_epoch();
+  sampler_.set_claims(claims_.list_effective_claims());
   exporter_.add_closed_epoch(std::move(closed));
 
   add_context_ranges(gained_in_epoch_, gained_in_previous_epoch_);
-  sampler_.set_recently_gained_ranges(std::move(gained_in_previous_epoch_));
+  sampler_.set_recently_gained_ranges(gained_in_previous_epoch_);
   gained_in_previous_epoch_ = std::exchange(gained_in_epoch_, {});
 }
 
@@ -327,62 +329,25 @@ void Recorder::apply_assignment(RouterAssignment assignment) {
       assignment_.versions.empty() ? nullptr : assignment_.versions.back();
   for (const RouterVersionPointer& version : assignment.versions) {
     if (version->number <= assignment_.get_newest_version()) continue;
-    manifest_.begin_period(processed_us_, version);
     if (previous) schedule_cutover(*previous, *version);
     previous = version;
   }
-  const RouterAssignment former = std::exchange(assignment_, std::move(assignment));
-  for (const RouterVersionPointer& version : former.versions) {
-    if (version->number < assignment_.get_oldest_version()) deactivate_version(version);
-  }
-  select_versions();
+  assignment_ = std::move(assignment);
+  claims_.apply_assignment(assignment_, processed_us_);
+  sampler_.set_claims(claims_.list_effective_claims());
   // After a cutover at the boundary, the new owners hold the whole epoch.
   const bool has_boundary_cutover =
       !assignment_.versions.empty() &&
       assignment_.versions.front()->cutover_us == timing_.get_start_us(epoch_);
-  if (sampler_.get_retained_share() < 1 || has_boundary_cutover) revoke_inactive_versions();
+  if (sampler_.get_retained_share() < 1 || has_boundary_cutover) revoke_optional_claims();
 }
 
-// Deactivation times never decrease, so no period that has ended claims a record that is erased
-// later. A router whose ranges do not change may receive the successor only together with the
-// deactivation.
-void Recorder::deactivate_version(const RouterVersionPointer& version) {
-  const RouterVersion& successor = *assignment_.versions.front();
-  last_deactivation_us_ = std::max({last_deactivation_us_, manifest_.get_begin_us(successor.number),
-                                    std::min(assignment_.deactivation_us, processed_us_)});
-  if (subtract_context_ranges(version->ranges, successor.ranges).empty()) {
-    return manifest_.end_period(last_deactivation_us_, version->number);
-  }
-  inactive_versions_.push_back(version);
-  deactivation_times_us_[version->number] = last_deactivation_us_;
-}
-
-// Frees the slots that the deactivated versions have filled since they became redundant. The
-// checkpoint must stop claiming those records first.
-void Recorder::revoke_inactive_versions() {
-  if (deactivation_times_us_.empty()) return;
-  end_inactive_periods();
+// Frees the slots that the deactivated versions have filled since they became redundant.
+void Recorder::revoke_optional_claims() {
+  if (!claims_.revoke_optional_claims()) return;
   update_checkpoint();
-  sampler_.revoke_inactive_versions();
-  deactivation_times_us_.clear();
-}
-
-void Recorder::end_inactive_periods() {
-  for (const auto& [version, time_us] : deactivation_times_us_)
-    manifest_.end_period(time_us, version);
-}
-
-void Recorder::stop_inactive_versions() {
-  if (inactive_versions_.empty()) return;
-  inactive_versions_.clear();
-  deactivation_times_us_.clear();
-  select_versions();
-}
-
-void Recorder::select_versions() {
-  std::vector<RouterVersionPointer> versions = inactive_versions_;
-  std::ranges::copy(assignment_.versions, std::back_inserter(versions));
-  sampler_.set_versions(versions, deactivation_times_us_);
+  sampler_.erase_optional_records();
+  sampler_.set_claims(claims_.list_effective_claims());
 }
 
 void Recorder::schedule_cutover(const RouterVersion& previous, const RouterVersion& next) {

@@ -5,7 +5,7 @@
 #include <map>
 #include <optional>
 #include <string>
-#include <utility>
+#include <tuple>
 #include <vector>
 
 #include "common/base/time.h"
@@ -98,11 +98,7 @@ class Recorder {
   void finish_previous_measurement();
   void close_epoch(int64_t now_us);
   void apply_assignment(RouterAssignment assignment);
-  void deactivate_version(const RouterVersionPointer& version);
-  void revoke_inactive_versions();
-  void end_inactive_periods();
-  void stop_inactive_versions();
-  void select_versions();
+  void revoke_optional_claims();
   void schedule_cutover(const RouterVersion& previous, const RouterVersion& next);
 
   Timing timing_;
@@ -112,11 +108,13 @@ class Recorder {
   PacketSource& source_;
   EpochExporter& exporter_;
   EpochHandler handle_epoch_end_;
+  ClaimLedger claims_;
   Sampler sampler_;
   ManifestBuilder manifest_;
   EpochFiles files_;
-  // The manifest's revision and the number of observed contexts in the last checkpoint.
-  std::optional<std::pair<uint64_t, size_t>> checkpoint_state_;
+  // The revisions of the claims and the manifest, and the number of observed contexts, in the last
+  // checkpoint.
+  std::optional<std::tuple<uint64_t, uint64_t, size_t>> checkpoint_state_;
   std::optional<pb::KeyChanges> key_changes_;
   Epoch epoch_ = 0;
   bool is_resumed_epoch_ = false;
@@ -126,11 +124,6 @@ class Recorder {
   int64_t processed_us_ = 0;
   NumberedHashKey hash_key_;
   RouterAssignment assignment_;
-  // Deactivated versions are recorded for the rest of the epoch while the table has room. A moved
-  // range then still has one owner for the whole epoch, whatever happens to its new owner.
-  std::vector<RouterVersionPointer> inactive_versions_;
-  DeactivationTimes deactivation_times_us_;
-  int64_t last_deactivation_us_ = 0;
   RangeEvictionPolicy range_eviction_policy_;
   std::deque<ScheduledAssignment> scheduled_assignments_;
   std::multimap<int64_t, Cutover> scheduled_cutovers_;

@@ -6,6 +6,7 @@
 #include "common/base/heap.h"
 #include "common/base/log.h"
 #include "common/protocol/control.h"
+#include "common/protocol/manifest.h"
 #include "router/node/epoch_recovery.h"
 
 namespace flowstitch::router {
@@ -37,7 +38,8 @@ Router::Router(const RouterOptions& options, RouterEnvironment environment, int6
       environment_(std::move(environment)),
       hash_keys_(environment_.load_hash_keys()),
       exporter_({options.sampler.router, options.timing, options.shard_seed, options.shards},
-                options.uses_encoder_thread, std::bind_front(&Router::upload_epoch, this)),
+                options.uses_encoder_thread, std::bind_front(&Router::finish_manifest, this),
+                std::bind_front(&Router::upload_epoch, this)),
       recorder_(make_recorder_options(options, environment_.source), environment_.source, exporter_,
                 std::bind_front(&Router::finish_epoch, this)),
       now_us_(now_us),
@@ -73,6 +75,8 @@ void Router::recover_and_start(int64_t now_us) {
     log_info("recovered {} records of epoch {}", record_count, closed_epoch);
     if (closed_epoch == epoch) add_to_stop_record(epoch, record_count);
   }
+  if (environment_.chain != nullptr)
+    environment_.chain->start_process(epoch, resumed ? &resumed->checkpoint : nullptr);
   save_key_changes();
   recorder_.start_measuring(now_us, assignment.value_or(RouterAssignment{.key = key}),
                             std::move(resumed));
@@ -169,6 +173,7 @@ void Router::handle_tick(int64_t now_us) {
 
 void Router::apply_options(const RouterOptions& options) {
   options_.controller_count = options.controller_count;
+  options_.shards = options.shards;
   exporter_.set_shards(options.shards);
   recorder_.set_next_record_budget(options.sampler.record_budget);
 }
@@ -269,6 +274,19 @@ void Router::finish_epoch(Epoch epoch, const Sampler& sampler, pb::Manifest& man
     hash_keys_ = environment_.load_hash_keys();
   } catch (const Error& error) {
     log_warning("keeping the previous hash keys: {}", error.what());
+  }
+}
+
+// A collector of release 0.6.0 would save a manifest of format 2, but count none of its claims.
+void Router::finish_manifest(pb::EpochCheckpoint& checkpoint) const {
+  if (environment_.chain != nullptr) environment_.chain->append_manifest(checkpoint);
+  if (checkpoint.is_closed()) return;
+  const int collector_count =
+      options_.shards.get_shard_count(checkpoint.epoch() + 1) * kReplicaCount;
+  for (int index = 0; index < collector_count; ++index) {
+    const NodeId collector{Role::kCollector, static_cast<uint16_t>(index)};
+    if (environment_.transport.get_peer_release(collector) < Release::kVersion7)
+      return downgrade_manifest(*checkpoint.mutable_manifest());
   }
 }
 

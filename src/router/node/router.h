@@ -7,6 +7,7 @@
 #include "common/protocol/state_machine.h"
 #include "router/node/endpoint_exchange.h"
 #include "router/node/epoch_encoder.h"
+#include "router/node/manifest_chain.h"
 #include "router/node/recorder.h"
 #include "router/node/router_metrics.h"
 #include "router/node/stop_record.h"
@@ -49,6 +50,7 @@ struct RouterEnvironment {
   EpochExporter::ManifestHandler complete_manifest;
   // See Uploader::get_first_pending_epoch.
   std::function<Epoch()> get_first_pending_epoch = [] { return Epoch{0}; };
+  ManifestChain* chain = nullptr;  // Optional. Without it, manifests have no link.
 };
 
 // The router's side of control.proto around a Recorder. Each tick also processes queued packets.
@@ -87,6 +89,7 @@ class Router final : public StateMachine {
   void adopt_assignment(int64_t effective_us, RouterAssignment assignment);
   void adopt_deferred_assignment();
   void finish_epoch(Epoch epoch, const Sampler& sampler, pb::Manifest& manifest);
+  void finish_manifest(pb::EpochCheckpoint& checkpoint) const;
   void upload_epoch(std::vector<UploadObject> objects, std::function<void()> remove_files);
   void save_key_changes();
   pb::RouterReport make_report();

@@ -104,7 +104,9 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
 
   PhaseTimer phase_timer(deployment.timing, start_us,
                          std::bind_front(&NodeRuntime::send_to_collectors, &runtime));
-  const auto log_result = [&](int64_t now_us, const UploadResult& result) {
+  std::optional<ManifestChain> chain;
+  const auto handle_result = [&](int64_t now_us, const UploadResult& result) {
+    chain->handle_upload_result(result);
     if (!result.is_saved) return;
     if (result.id.kind == ObjectKind::kManifest) {
       phase_timer.record_phase(now_us, result.id.epoch, pb::PhaseTime::SAVED);
@@ -119,7 +121,7 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
                                    .max_spool_bytes = uint64_t{options.spool_mib} << 20,
                                    .shard_seed = deployment.shard_seed,
                                    .source = self.index},
-                   runtime.get_transport(), log_result, disk.get(), &executor);
+                   runtime.get_transport(), handle_result, disk.get(), &executor);
 
   std::string node_directory = deployment.get_node_directory(self);
   RouterEnvironment environment{
@@ -144,6 +146,8 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   router_options.previous_stop = stop_record_file.load_record();
   router_options.recovery_directory = recovery_directory.get_path();
   router_options.uses_encoder_thread = capture.tick_interval_us < kMaxEncodingUs;
+  environment.chain =
+      &chain.emplace(deployment.timing, router_options.incarnation, *disk, executor);
   if (capture.ports) report_port_counters(capture.ports, router_options, environment, start_us);
   Router router(router_options, std::move(environment), start_us);
   const auto apply_deployment = [&](const LoadedDeployment& next) {

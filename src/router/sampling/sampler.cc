@@ -31,9 +31,8 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
       traffic_(options.max_context_count),
       epoch_flows_(get_sketch_register_count(options.record_budget)),
       recent_flows_(get_sketch_register_count(options.record_budget)),
-      selection_({}, contexts_),
-      recently_gained_({}, contexts_),
-      evicted_selection_({}, contexts_),
+      selection_(RangesByHops(), contexts_),
+      recently_gained_(RangesByHops(), contexts_),
       table_(create_record_store(options.record_budget)),
       shedder_(options.record_budget, options.large_flow_share,
                get_sketch_register_count(options.record_budget)),
@@ -49,7 +48,6 @@ RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
     shedder_ = Shedder(budget, large_flow_share_, get_sketch_register_count(budget));
   }
   shedder_.start_epoch(table_);
-  evicted_selection_ = Selection({}, contexts_);
   splitter_.start_epoch(start_us, table_);
   std::swap(recent_flows_, epoch_flows_);
   epoch_flows_.clear();
@@ -59,42 +57,38 @@ RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
   return previous_records;
 }
 
-void Sampler::set_versions(std::span<const RouterVersionPointer> versions,
-                           DeactivationTimes deactivation_times_us) {
-  selection_ = Selection(versions, contexts_);
-  next_key_versions_.clear();
-  for (const RouterVersionPointer& version : versions) {
-    next_key_versions_[version->number] = version->next_key_version;
-  }
-  deactivation_times_us_ = std::move(deactivation_times_us);
+void Sampler::set_claims(std::vector<EffectiveClaim> claims) {
+  claims_ = std::move(claims);
+  std::vector<const RangesByHops*> sets;
+  sets.reserve(claims_.size());
+  for (const EffectiveClaim& claim : claims_) sets.push_back(&claim.ranges);
+  selection_ = Selection(sets, contexts_);
+  for (EffectiveClaim& claim : claims_) claim.ranges.clear();  // The selection has a copy.
   optional_record_count_ = 0;
-  if (deactivation_times_us_.empty()) return;
+  if (std::ranges::count(claims_, ClaimState::kOptional, &EffectiveClaim::state) == 0) return;
   table_.visit_slots([&](SlotIndex slot) { optional_record_count_ += is_record_optional(slot); });
 }
 
-bool Sampler::is_record_optional(SlotIndex slot) const {
-  const auto deactivation = deactivation_times_us_.find(
-      selection_.find_version(table_.get_context(slot), table_.get_hash(slot).position));
-  return deactivation != deactivation_times_us_.end() &&
-         epoch_start_us_ + table_.sum_parts(slot).first_us >= deactivation->second;
+const EffectiveClaim* Sampler::find_claim(ContextIndex context, uint32_t position) const {
+  const uint32_t index = selection_.find_set(context, position);
+  return index == Selection::kNoSet ? nullptr : &claims_[index];
 }
 
-void Sampler::revoke_inactive_versions() {
-  if (deactivation_times_us_.empty()) return;
+bool Sampler::is_record_optional(SlotIndex slot) const {
+  const EffectiveClaim* claim =
+      find_claim(table_.get_context(slot), table_.get_hash(slot).position);
+  return claim != nullptr && claim->state == ClaimState::kOptional &&
+         epoch_start_us_ + table_.sum_parts(slot).first_us >= claim->deactivation_us;
+}
+
+void Sampler::erase_optional_records() {
   shedder_.erase_records(table_, std::bind_front(&Sampler::is_record_optional, this));
   optional_record_count_ = 0;
-  last_revoked_version_ = deactivation_times_us_.rbegin()->first;
-  deactivation_times_us_.clear();
-}
-
-void Sampler::evict_ranges(RangesByHops ranges, std::span<const SlotIndex> slots) {
-  evicted_selection_ = select_ranges(std::move(ranges));
-  shedder_.evict_records(table_, slots);
 }
 
 std::vector<EvictableRecord> Sampler::list_evictable_records(const RangesByHops& ranges,
                                                              int64_t min_first_us) {
-  const Selection selection = select_ranges(ranges);
+  const Selection selection(ranges, contexts_);
   const uint64_t large_flow_bytes = shedder_.measure_large_flow_bytes(table_);
   std::vector<EvictableRecord> records;
   table_.visit_slots([&](SlotIndex slot) {
@@ -104,21 +98,16 @@ std::vector<EvictableRecord> Sampler::list_evictable_records(const RangesByHops&
     if (is_in_reserve || !selection.contains_position(context, hash.position)) return;
     const Counters total = table_.sum_parts(slot);
     if (total.bytes > large_flow_bytes || epoch_start_us_ + total.first_us < min_first_us) return;
-    records.push_back({slot, hash.position, selection_.find_version(context, hash.position),
+    const EffectiveClaim* claim = find_claim(context, hash.position);
+    records.push_back({slot, hash.position, claim == nullptr ? 0 : claim->version,
                        epoch_start_us_ + total.last_us});
   });
   return records;
 }
 
-Selection Sampler::select_ranges(RangesByHops ranges) {
-  const RouterVersionPointer version = std::make_shared<const RouterVersion>(
-      RouterVersion{.number = 1, .ranges = std::move(ranges)});
-  return {{&version, 1}, contexts_};
-}
-
-void Sampler::split_at_cutover(RangesByHops lost, RangesByHops gained) {
-  const Selection lost_selection = select_ranges(std::move(lost));
-  const Selection gained_selection = select_ranges(std::move(gained));
+void Sampler::split_at_cutover(const RangesByHops& lost, const RangesByHops& gained) {
+  const Selection lost_selection(lost, contexts_);
+  const Selection gained_selection(gained, contexts_);
   table_.visit_slots([&](SlotIndex slot) {
     const ContextIndex context = table_.get_context(slot);
     const uint32_t position = table_.get_hash(slot).position;
@@ -132,8 +121,8 @@ void Sampler::split_at_cutover(RangesByHops lost, RangesByHops gained) {
   });
 }
 
-void Sampler::set_recently_gained_ranges(RangesByHops ranges) {
-  recently_gained_ = select_ranges(std::move(ranges));
+void Sampler::set_recently_gained_ranges(const RangesByHops& ranges) {
+  recently_gained_ = Selection(ranges, contexts_);
 }
 
 // The stages of the sketches and of the table alternate, so that each prefetch has time. Three
@@ -218,8 +207,7 @@ void Sampler::record_translation(const CountedPacket& packet, ContextIndex conte
   hash.priority /= kTranslationPriorityDivisor;
   const SlotIndex slot = table_.find_slot(packet.parsed.key, context, hash, kNoSlot);
   if (slot == kNoSlot) {
-    const uint32_t version = selection_.get_newest_version();
-    if (version != 0) admit_flow(packet, context, hash, version);
+    if (!claims_.empty()) admit_flow(packet, context, hash, claims_.front().version, false);
     return;
   }
   PackedPart added(get_part_ttl(packet.parsed), kEndedStage);
@@ -278,9 +266,7 @@ void Sampler::remove_shed_packets() {
     if (shedder_.may_have_record(hash)) {  // An earlier packet of this batch was admitted.
       selected_.indexes[kept_count++] = index;
     } else if (!shedder_.try_refuse_packet(batch_.parsed[index], hash)) {
-      const ContextIndex context = packet_contexts_[index];
-      admit_flow(get_counted_packet(index), context, hash,
-                 selection_.find_owning_version(context, hash.position));
+      admit_owned_flow(get_counted_packet(index), packet_contexts_[index], hash);
     }
   }
   selected_.size = kept_count;
@@ -336,7 +322,7 @@ void Sampler::record_deferred_packets() {
     if (slot != kNoSlot) {
       splitter_.count_packet(table_, slot, packet);
     } else {
-      admit_flow(packet, context, hash, selection_.find_owning_version(context, hash.position));
+      admit_owned_flow(packet, context, hash);
     }
   }
 }
@@ -348,15 +334,17 @@ void Sampler::record_next_key_packets() {
     if (packet.parsed.time_us < next_key_start_us_) continue;
     const ContextIndex context = packet_contexts_[index];
     const FlowHash hash = batch_.hashes[index];
-    const uint32_t present_version = selection_.find_version(context, hash.position);
-    const uint32_t version =
-        selection_.find_version(context, next_hasher_->hash_key(packet.parsed.key).position);
-    if (present_version > last_revoked_version_ || version == 0) continue;
+    const EffectiveClaim* present = find_claim(context, hash.position);
+    const EffectiveClaim* next =
+        find_claim(context, next_hasher_->hash_key(packet.parsed.key).position);
+    if (next == nullptr || (present != nullptr && present->state != ClaimState::kRevoked)) continue;
     const SlotIndex slot = table_.find_slot(packet.parsed.key, context, hash, kNoSlot);
-    if (slot == kNoSlot) {
-      admit_flow(packet, context, hash, next_key_versions_.at(version));
-    } else if (present_version == 0) {  // A revoked version has counted the packet already.
-      splitter_.count_packet(table_, slot, packet);
+    const uint32_t version = next->next_key_version;
+    if (slot != kNoSlot) {
+      // A revoked claim has counted the packet already.
+      if (present == nullptr) splitter_.count_packet(table_, slot, packet);
+    } else if (version != 0 && next->state != ClaimState::kRevoked) {
+      admit_flow(packet, context, hash, version, present != nullptr && present->is_evicted);
     }
   }
 }
@@ -366,21 +354,31 @@ inline CountedPacket Sampler::get_counted_packet(size_t index) const {
   return {packet, batch_.get_frame(index), static_cast<uint32_t>(packet.time_us - epoch_start_us_)};
 }
 
-void Sampler::admit_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash,
-                         uint32_t version) {
-  if (version <= last_revoked_version_) return;
-  const bool is_offered = evicted_selection_.contains_position(context, hash.position)
-                              ? shedder_.sample_large_flow(packet.parsed)
-                              : shedder_.offer_packet(packet.parsed, hash);
+inline void Sampler::admit_owned_flow(const CountedPacket& packet, ContextIndex context,
+                                      FlowHash hash) {
+  const EffectiveClaim& claim = claims_[selection_.find_owning_set(context, hash.position)];
+  if (claim.state != ClaimState::kRevoked &&
+      admit_flow(packet, context, hash, claim.version, claim.is_evicted)) {
+    optional_record_count_ += claim.state == ClaimState::kOptional;
+  }
+}
+
+bool Sampler::admit_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash,
+                         uint32_t version, bool is_evicted) {
+  const bool is_offered = is_evicted ? shedder_.sample_large_flow(packet.parsed)
+                                     : shedder_.offer_packet(packet.parsed, hash);
   const SlotIndex slot =
       is_offered ? shedder_.admit_flow(table_, packet.parsed, context, hash, version) : kNoSlot;
-  if (slot == kNoSlot) return shedder_.count_refusal(hash, 1, packet.parsed.ip_length);
-  optional_record_count_ += deactivation_times_us_.contains(version);
+  if (slot == kNoSlot) {
+    shedder_.count_refusal(hash, 1, packet.parsed.ip_length);
+    return false;
+  }
   const bool may_overlap_previous_epoch =
       packet.offset_us <= max_early_offset_us_ &&
       recently_gained_.contains_position(context, hash.position);
   splitter_.start_record(table_, slot, packet,
                          may_overlap_previous_epoch ? kFirstHeadStage : kSmallFlowStage);
+  return true;
 }
 
 }  // namespace flowstitch::router

@@ -1,11 +1,11 @@
 #pragma once
 
-#include <map>
 #include <optional>
 #include <span>
+#include <vector>
 
 #include "router/measurement/traffic_meter.h"
-#include "router/sampling/assignment.h"
+#include "router/sampling/claim_ledger.h"
 #include "router/sampling/context_table.h"
 #include "router/sampling/large_flow_share.h"
 #include "router/sampling/packet_batch.h"
@@ -43,7 +43,7 @@ class Sampler {
   Sampler(const SamplerOptions& options, const HashKey& hash_key);
 
   // Counts in `records` from now on, and returns the records of the previous epoch. `records` is
-  // either new or recovered, and its capacity is the epoch's budget. The versions stay. The caller
+  // either new or recovered, and its capacity is the epoch's budget. The claims stay. The caller
   // starts the epoch of get_meter().
   RecordStore start_epoch(int64_t start_us, RecordStore records);
   // Starts both in the process's own memory.
@@ -72,25 +72,22 @@ class Sampler {
     next_hasher_.emplace(hash_key);
     next_key_start_us_ = start_us;
   }
-  // Records the union of the ascending `versions` from now on. A record is optional if only
-  // deactivated versions own it, and its first packet is not earlier than their deactivation.
-  void set_versions(std::span<const RouterVersionPointer> versions,
-                    DeactivationTimes deactivation_times_us = {});
-  // Erases the optional records. The deactivated versions admit no further flow, but their
-  // remaining records go on counting.
-  void revoke_inactive_versions();
-  // Evicts `slots`, and refuses all but large flows in `ranges` until the epoch ends. `ranges`
-  // includes those of earlier calls.
-  void evict_ranges(RangesByHops ranges, std::span<const SlotIndex> slots);
+  // Records under ClaimLedger::list_effective_claims from now on.
+  void set_claims(std::vector<EffectiveClaim> claims);
+  // Erases the records that began after the deactivation of their claim, if that is optional. They
+  // do not count as refused.
+  void erase_optional_records();
+  // They count as refused.
+  void evict_records(std::span<const SlotIndex> slots) { shedder_.evict_records(table_, slots); }
   // The records in `ranges` whose first packet is not before `min_first_us`, except the large ones.
   std::vector<EvictableRecord> list_evictable_records(const RangesByHops& ranges,
                                                       int64_t min_first_us);
 
   // The next packet of each record in `lost` or `gained` starts a new part.
-  void split_at_cutover(RangesByHops lost, RangesByHops gained);
+  void split_at_cutover(const RangesByHops& lost, const RangesByHops& gained);
   // Names the ranges that another router may have recorded until the open epoch began. Their
   // earliest records are split however small they are.
-  void set_recently_gained_ranges(RangesByHops ranges);
+  void set_recently_gained_ranges(const RangesByHops& ranges);
 
   // Timestamps must be less than 2^32 microseconds after the start of the epoch.
   void process_packets(std::span<const Packet> packets);
@@ -138,7 +135,8 @@ class Sampler {
     size_t size = 0;
   };
 
-  Selection select_ranges(RangesByHops ranges);
+  // Null if no claim has `position` for `context`.
+  const EffectiveClaim* find_claim(ContextIndex context, uint32_t position) const;
   bool is_record_optional(SlotIndex slot) const;
   // Removes the late and the untracked packets from `batch_`.
   void find_contexts(std::span<const Packet> upcoming_packets);
@@ -158,9 +156,10 @@ class Sampler {
   void record_deferred_packets();
   void record_next_key_packets();
   CountedPacket get_counted_packet(size_t index) const;
-  // For a packet whose flow has no record.
-  void admit_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash,
-                  uint32_t version);
+  // Both are for a packet whose flow has no record. The second returns false if it is refused.
+  void admit_owned_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash);
+  bool admit_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash,
+                  uint32_t version, bool is_evicted);
 
   FlowHasher hasher_;
   std::optional<FlowHasher> next_hasher_;
@@ -178,12 +177,9 @@ class Sampler {
   ZeroedArray<ContextTraffic> traffic_;  // By ContextIndex.
   DistinctSketch epoch_flows_;           // The flows of the open epoch.
   DistinctSketch recent_flows_;          // The same for the open and the preceding epoch.
-  Selection selection_;
+  std::vector<EffectiveClaim> claims_;
+  Selection selection_;  // Its sets are the ranges of `claims_`.
   Selection recently_gained_;
-  Selection evicted_selection_;
-  DeactivationTimes deactivation_times_us_;
-  std::map<uint32_t, uint32_t> next_key_versions_;  // By version.
-  uint32_t last_revoked_version_ = 0;
   uint32_t optional_record_count_ = 0;
   FlowTable table_;
   Shedder shedder_;

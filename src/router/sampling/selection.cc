@@ -1,7 +1,5 @@
 #include "router/sampling/selection.h"
 
-#include "common/base/hash_ranges.h"
-
 namespace flowstitch::router {
 namespace {
 
@@ -16,20 +14,17 @@ void set_bit_range(size_t begin, size_t end, std::span<uint64_t> words) {
 
 }  // namespace
 
-Selection::Selection(std::span<const RouterVersionPointer> versions, ContextTable& contexts) {
-  if (!versions.empty()) sole_version_ = newest_version_ = versions.back()->number;
-  RangesByHops granted;
-  for (auto version = versions.rbegin(); version != versions.rend(); ++version) {
-    for (const auto& [hops, ranges] : subtract_context_ranges((*version)->ranges, granted)) {
-      const ContextIndex context = contexts.find_or_add_context(hops);
+Selection::Selection(std::span<const RangesByHops* const> sets, ContextTable& contexts) {
+  for (uint32_t set_index = 0; set_index < sets.size(); ++set_index) {
+    for (const auto& [hops, ranges] : *sets[set_index]) {
+      const ContextIndex context = ranges.empty() ? kNoContext : contexts.find_or_add_context(hops);
       if (context == kNoContext) continue;
-      if (version != versions.rbegin()) sole_version_ = 0;
+      if (set_index > 0) sole_set_ = kNoSet;
       grants_.resize(contexts.get_context_count());
       for (const HashRange& range : ranges) {
-        grants_[context].push_back({static_cast<uint32_t>(range.begin),
-                                    static_cast<uint32_t>(range.end - 1), (*version)->number});
+        grants_[context].push_back(
+            {static_cast<uint32_t>(range.begin), static_cast<uint32_t>(range.end - 1), set_index});
       }
-      granted[hops] = unite_ranges(granted[hops], ranges);
     }
   }
   for (std::vector<Grant>& grants : grants_) std::ranges::sort(grants, {}, &Grant::first);
@@ -56,14 +51,14 @@ void Selection::build_bitmaps() {
   }
 }
 
-uint32_t Selection::find_version(ContextIndex context, uint32_t position) const {
-  if (context >= grants_.size() || grants_[context].empty()) return 0;
+uint32_t Selection::find_set(ContextIndex context, uint32_t position) const {
+  if (context >= grants_.size() || grants_[context].empty()) return kNoSet;
   // std::upper_bound branches on each comparison, which is unpredictable for a hash.
   const Grant* grant = grants_[context].data();
   for (size_t count = grants_[context].size(); count > 1; count -= count / 2) {
     grant += grant[count / 2].first <= position ? count / 2 : 0;
   }
-  return grant->first <= position && position <= grant->last ? grant->version : 0;
+  return grant->first <= position && position <= grant->last ? grant->set_index : kNoSet;
 }
 
 }  // namespace flowstitch::router

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <span>
 #include <vector>
 
@@ -9,42 +10,44 @@
 
 namespace flowstitch::router {
 
-// The union of a router's versions, arranged for the per-packet test. The hash space is divided
-// into equal slices, and two bits per context and slice decide all but the slices with a range
-// bound.
+// Finds the one of several disjoint sets of ranges that has a packet's position. The hash space is
+// divided into equal slices, and two bits per context and slice decide for all but the slices with
+// a range bound whether any set has it.
 class Selection {
  public:
-  // `versions` is ascending. Adds the contexts that own ranges to `contexts`.
-  Selection(std::span<const RouterVersionPointer> versions, ContextTable& contexts);
+  static constexpr uint32_t kNoSet = UINT32_MAX;
 
-  // False only if no version grants `position` to `context`. Has no branch.
+  // Both add the contexts that have ranges to `contexts`.
+  Selection(std::span<const RangesByHops* const> sets, ContextTable& contexts);
+  Selection(const RangesByHops& ranges, ContextTable& contexts)
+      : Selection(std::array{&ranges}, contexts) {}
+
+  // False only if no set has `position` for `context`. Has no branch.
   bool may_own(ContextIndex context, uint32_t position) const {
     return test_bit(partly_owned_, get_slice(context, position));
   }
 
   bool owns_position(ContextIndex context, uint32_t position) const {
     return test_bit(wholly_owned_, get_slice(context, position)) ||
-           find_version(context, position) != 0;
+           find_set(context, position) != kNoSet;
   }
   // The same, and faster if few positions are owned.
   bool contains_position(ContextIndex context, uint32_t position) const {
     return may_own(context, position) && owns_position(context, position);
   }
 
-  // Returns the newest version that grants `position` to `context`, or 0 if none does.
-  uint32_t find_version(ContextIndex context, uint32_t position) const;
-  // 0 without versions.
-  uint32_t get_newest_version() const { return newest_version_; }
-  // As find_version, for a position that `context` is known to own.
-  uint32_t find_owning_version(ContextIndex context, uint32_t position) const {
-    return sole_version_ != 0 ? sole_version_ : find_version(context, position);
+  // Returns the index of the set that has `position` for `context`, or kNoSet.
+  uint32_t find_set(ContextIndex context, uint32_t position) const;
+  // The same for a position that `context` is known to own.
+  uint32_t find_owning_set(ContextIndex context, uint32_t position) const {
+    return sole_set_ != kNoSet ? sole_set_ : find_set(context, position);
   }
 
  private:
   struct Grant {
     uint32_t first;
     uint32_t last;  // Inclusive.
-    uint32_t version;
+    uint32_t set_index;
   };
 
   using Bitmap = std::vector<uint64_t>;
@@ -62,9 +65,8 @@ class Selection {
   Bitmap partly_owned_;                     // By slice. Includes the wholly owned ones.
   Bitmap wholly_owned_;
   size_t row_count_ = 0;
-  uint32_t newest_version_ = 0;
-  uint32_t sole_version_ = 0;  // The version of all grants, or 0 if they differ.
-  int slice_shift_ = 0;        // A slice has 2^slice_shift_ positions.
+  uint32_t sole_set_ = 0;  // The set of all grants, or kNoSet if they differ.
+  int slice_shift_ = 0;    // A slice has 2^slice_shift_ positions.
 };
 
 }  // namespace flowstitch::router

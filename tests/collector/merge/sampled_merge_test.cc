@@ -62,7 +62,7 @@ void record_passes(RouterId router, const std::vector<Pass>& passes, const pb::M
     version.ranges[pack_hops(pass.context.previous, pass.context.next)] = {{0, kHashSpaceSize}};
   }
   router::Sampler sampler({.router = router, .record_budget = 1000}, {});
-  sampler.set_versions(std::array{std::make_shared<const router::RouterVersion>(version)});
+  sampler.set_claims({{version.number, version.ranges}});
   for (const Epoch index : {0, 1}) {
     sampler.start_epoch(kSampledTiming.get_start_us(kSampledEpoch + index));
     for (const Pass& pass : passes) {

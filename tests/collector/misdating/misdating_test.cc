@@ -35,6 +35,7 @@ class MisdatingTest : public testing::Test {
   // The collector's clock does not advance.
   void upload_epochs(uint64_t incarnation, Epoch first, Epoch last, int64_t clock_error_us = 1) {
     pb::Manifest manifest;
+    manifest.set_format_version(1);
     manifest.set_clock_error_us(clock_error_us);
     for (Epoch epoch = kEpoch + first; epoch <= kEpoch + last; ++epoch) {
       for (const ObjectKind kind : {ObjectKind::kBatch, ObjectKind::kManifest}) {

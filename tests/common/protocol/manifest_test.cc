@@ -82,6 +82,22 @@ TEST(ManifestTest, LowersEveryClaimToTheShareOfAFloodPrefix) {
   for (const Claim& claim : claims) EXPECT_EQ(claim.retained_share, 0.25);
 }
 
+TEST(ManifestTest, DowngradeKeepsTheClaimsAndTheEvictions) {
+  pb::Manifest evicting = make_format_1_manifest();
+  add_format_1_period(evicting, 1, 0, 0, {{kFirstContext, {{0, 5}}}});
+  add_format_1_period(evicting, 1, 0, 100, {{kFirstContext, {{5, 9}}}});
+  add_format_1_period(evicting, 2, 40, 100, {});
+  upgrade_manifest(evicting);
+  for (const pb::Manifest& original : {make_rollout_manifest(), evicting}) {
+    pb::Manifest manifest = original;
+    downgrade_manifest(manifest);
+    EXPECT_EQ(manifest.format_version(), 1);
+    EXPECT_FALSE(manifest.has_claims());
+    upgrade_manifest(manifest);
+    EXPECT_EQ(manifest.SerializeAsString(), original.SerializeAsString());
+  }
+}
+
 TEST(ManifestTest, RejectsEachDefect) {
   using Defect = std::function<void(pb::Manifest&, pb::ClaimTable&)>;
   const std::vector<Defect> defects = {

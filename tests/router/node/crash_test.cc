@@ -10,6 +10,7 @@
 #include "common/base/log.h"
 #include "common/batch/batch_reader.h"
 #include "common/batch/flow_fingerprint.h"
+#include "common/protocol/manifest.h"
 #include "common/protocol/range_table.h"
 #include "router/node/router.h"
 #include "tests/router/sampling/test_traffic.h"
@@ -167,34 +168,26 @@ class CrashTest : public testing::Test, public Transport {
     FlowHasher hasher(kTestHashKey);
     std::vector<uint64_t> sent_counts(kCrashFlowCount);
     std::vector<uint64_t> claimed_counts(kCrashFlowCount);
-    std::map<const pb::RecordingPeriod*, HashRanges> claimed_ranges;
-    HashRanges evicted_ranges;
-    for (const pb::RecordingPeriod& period : manifest.periods()) {
-      HashRanges& ranges = claimed_ranges[&period];
-      for (const ContextRanges& entry : decode_range_table(0, period.ranges()))
-        ranges = entry.ranges;
-      if (period.begin_us() == period.end_us()) {
-        evicted_ranges = unite_ranges(evicted_ranges, ranges);
-        continue;
-      }
-      ASSERT_EQ(unite_ranges(ranges, evicted_ranges),
-                unite_ranges(get_version_ranges(period.version()), evicted_ranges));
-    }
+    const std::vector<Claim> claims = decode_claims(manifest);
     for (int64_t time_us = kCrashTiming.get_start_us(epoch);
          time_us < kCrashTiming.get_end_us(epoch); time_us += kPacketIntervalUs) {
       const uint32_t flow = get_flow_at(time_us);
       const FlowHash hash = hasher.hash_key(make_flow_key(flow));
       bool is_recording = false;
       bool is_owned = false;
-      for (const pb::RecordingPeriod& period : manifest.periods()) {
+      for (const pb::VersionPeriod& period : manifest.versions()) {
         if (time_us < period.begin_us() || time_us >= period.end_us()) continue;
         is_recording = true;
-        is_owned = is_owned || contains_hash(claimed_ranges[&period], hash.position);
+        is_owned = is_owned || contains_hash(get_version_ranges(period.version()), hash.position);
       }
       ASSERT_TRUE(is_recording || outage_ticks_.contains(time_us / kCrashTickUs)) << time_us;
+      const auto claim = std::ranges::find_if(claims, [&](const Claim& entry) {
+        return contains_hash({entry.range}, hash.position) && entry.begin_us <= time_us &&
+               time_us < entry.end_us;
+      });
+      ASSERT_EQ(claim != claims.end(), is_owned) << time_us;
       ++sent_counts[flow];
-      claimed_counts[flow] +=
-          is_owned && hash.priority < manifest.retained_share() * kHashSpaceSize;
+      claimed_counts[flow] += is_owned && hash.priority < claim->retained_share * kHashSpaceSize;
     }
     std::map<FlowKey, uint64_t> counts = read_first_pass_counts(epoch, manifest);
     EXPECT_LE(counts.size(), kCrashBudget);
@@ -220,7 +213,7 @@ class CrashTest : public testing::Test, public Transport {
       sent_count += get_pass_count(flow);
       const bool is_measured =
           contains_time(measurement) && std::ranges::none_of(manifest.drops(), contains_time);
-      ASSERT_EQ(is_measured, std::ranges::any_of(manifest.periods(), contains_time)) << time_us;
+      ASSERT_EQ(is_measured, std::ranges::any_of(manifest.versions(), contains_time)) << time_us;
       if (!is_measured) continue;
       claimed_count += get_pass_count(flow);
       ASSERT_TRUE(sample.contains(compute_flow_fingerprint(make_flow_key(flow)))) << time_us;
@@ -255,7 +248,7 @@ TEST_F(CrashTest, LosesOnlyTheOutagesAndKeepsEveryClaimAndTheBudget) {
   for (Epoch epoch = 0; epoch < kCrashEpochCount; ++epoch) {
     SCOPED_TRACE(epoch);
     const auto manifest =
-        parse_proto<pb::Manifest>(read_file(get_object_path(epoch, ObjectKind::kManifest, 0)));
+        decode_manifest(read_file(get_object_path(epoch, ObjectKind::kManifest, 0)));
     check_counters(epoch, manifest);
     check_measurement(epoch, manifest);
     overflow_count += manifest.retained_share() < 1;

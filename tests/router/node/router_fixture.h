@@ -9,6 +9,7 @@
 #include "common/base/log.h"
 #include "common/batch/batch_reader.h"
 #include "common/batch/shard.h"
+#include "common/protocol/manifest.h"
 #include "common/protocol/range_table.h"
 #include "router/node/epoch_recovery.h"
 #include "router/node/router.h"
@@ -97,7 +98,8 @@ class RouterTest : public testing::Test, public Transport {
           if (is_spool_writable_) task();
         },
         {},
-        [this] { return first_pending_epoch_; }};
+        [this] { return first_pending_epoch_; },
+        chain_};
     router_.emplace(options, environment, time_ms * kMillisecondUs);
   }
 
@@ -147,14 +149,14 @@ class RouterTest : public testing::Test, public Transport {
   }
 
   pb::Manifest get_manifest(size_t index) const {
-    return parse_proto<pb::Manifest>(epochs_.at(index).back().object.content.view());
+    return decode_manifest(epochs_.at(index).back().object.content.view());
   }
 
   // Version, begin and end of each period.
   std::vector<Numbers> get_periods(size_t index) const {
     std::vector<Numbers> periods;
     const pb::Manifest manifest = get_manifest(index);
-    for (const pb::RecordingPeriod& period : manifest.periods()) {
+    for (const pb::VersionPeriod& period : manifest.versions()) {
       periods.push_back({period.version(), period.begin_us() / 1000, period.end_us() / 1000});
     }
     return periods;
@@ -176,10 +178,14 @@ class RouterTest : public testing::Test, public Transport {
     return std::ranges::count(get_records(index), make_flow_key(flow), &FlowRecord::key) > 0;
   }
 
-  HashRanges get_evicted_ranges(size_t index) const {
-    const pb::RecordingPeriod period = get_manifest(index).periods().at(0);
-    if (period.begin_us() < period.end_us()) return {};
-    return decode_range_table(0, period.ranges()).at(0).ranges;
+  HashRanges get_evicted_ranges(size_t index) const { return get_claimed_ranges(index, 0); }
+
+  HashRanges get_claimed_ranges(size_t index, double retained_share) const {
+    HashRanges ranges;
+    for (const Claim& claim : decode_claims(get_manifest(index))) {
+      if (claim.retained_share == retained_share) ranges.push_back(claim.range);
+    }
+    return normalize_ranges(ranges);
   }
 
   static bool is_in_ranges(uint32_t flow, const HashRanges& ranges) {
@@ -213,6 +219,7 @@ class RouterTest : public testing::Test, public Transport {
   std::vector<std::vector<UploadObject>> epochs_;
   Epoch first_pending_epoch_ = 0;
   StopRecord stop_record_;
+  ManifestChain* chain_ = nullptr;
   std::optional<Router> router_;
 };
 

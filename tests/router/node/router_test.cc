@@ -142,8 +142,7 @@ TEST_F(RouterTest, AFullNewOwnerEvictsGainedRangesUntilTheEpochEndsAndKeepsLarge
     EXPECT_TRUE(has_record(0, flow) || (flow >= 8 && is_in_ranges(flow, evicted))) << flow;
   }
   EXPECT_EQ(get_manifest(0).retained_share(), 1);
-  EXPECT_EQ(decode_range_table(0, get_manifest(0).periods().rbegin()->ranges()).at(0).ranges,
-            subtract_ranges(get_all_hashes(), evicted));
+  EXPECT_EQ(get_claimed_ranges(0, 1), subtract_ranges(get_all_hashes(), evicted));
   EXPECT_TRUE(get_evicted_ranges(1).empty());
   EXPECT_EQ(get_records(1).size(), 90);
 }

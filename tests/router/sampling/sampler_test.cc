@@ -15,7 +15,7 @@ using CountersByFlow = std::map<std::pair<FlowKey, uint32_t>, Counters>;  // By 
 Sampler create_sampler(uint32_t record_budget, RangesByHops ranges, double large_flow_share = 0) {
   Sampler sampler({.record_budget = record_budget, .large_flow_share = large_flow_share},
                   kTestHashKey);
-  sampler.set_versions(std::array{make_version(1, std::move(ranges))});
+  sampler.set_claims({{1, std::move(ranges)}});
   return sampler;
 }
 
@@ -110,7 +110,7 @@ TEST(SamplerTest, ReserveKeepsLargeFlowsAndTheRetainedShareStaysValid) {
   constexpr uint32_t kLargeFlowCount = 10;  // Half of them start after the table has filled.
   constexpr uint32_t kFlowCount = 10'000;
   Sampler sampler({.record_budget = 1000, .large_flow_share = 0.05}, kTestHashKey);
-  sampler.set_versions(std::array{make_version(1, {{kTestHops, get_all_hashes()}})});
+  sampler.set_claims({{1, {{kTestHops, get_all_hashes()}}}});
   TestTraffic traffic;
   for (uint32_t flow = kLargeFlowCount; flow < kFlowCount; ++flow) {
     traffic.add_packet(0, flow);

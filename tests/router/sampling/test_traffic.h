@@ -20,10 +20,6 @@ inline FlowKey make_flow_key(uint32_t flow) {
   return key;
 }
 
-inline RouterVersionPointer make_version(uint32_t number, RangesByHops ranges) {
-  return std::make_shared<const RouterVersion>(RouterVersion{number, 0, std::move(ranges)});
-}
-
 // Packets and the frames to which they point.
 struct TestTraffic {
   void add_packet(int64_t time_us, uint32_t flow, size_t ip_length = 100,

@@ -1,0 +1,88 @@
+// What a router process claims to have recorded in the open epoch. See docs/internals/router.md.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/protocol/claim.h"
+#include "router/sampling/assignment.h"
+#include "router/sampling/range_eviction.h"
+
+namespace flowstitch::router {
+
+enum class ClaimState : uint8_t {
+  kActive,
+  // Deactivated, but recorded for the rest of the epoch while the table has room. A moved range
+  // then still has one owner for the whole epoch, whatever happens to its new owner.
+  kOptional,
+  // Ended at its deactivation. It admits no further flow, but its earlier records go on counting.
+  kRevoked,
+  // Ended at its deactivation, and no longer decides about any flow.
+  kEnded,
+};
+
+// The claim that a version gives a router on its ranges.
+struct RouterClaim {
+  RouterVersionPointer version;
+  int64_t begin_us = 0;
+  int64_t deactivation_us = INT64_MAX;  // From this time on, the claim is redundant.
+  ClaimState state = ClaimState::kActive;
+
+  int64_t get_end_us() const {
+    return state <= ClaimState::kOptional ? INT64_MAX : deactivation_us;
+  }
+};
+
+// The part of a RouterClaim that decides about new flows, because no newer claim has its ranges.
+struct EffectiveClaim {
+  uint32_t version = 0;
+  RangesByHops ranges;
+  uint32_t next_key_version = 0;
+  int64_t deactivation_us = INT64_MAX;
+  ClaimState state = ClaimState::kActive;
+  bool is_evicted = false;  // Only large flows are admitted.
+};
+
+// The only state of ownership in a router. A caller that withdraws a claim must save the checkpoint
+// before the sampler erases the records, so that no crash leaves a claim without them.
+class ClaimLedger {
+ public:
+  // Adds the claims of a crashed process whose table this one continues. They never change.
+  void inherit_claims(std::vector<Claim> claims);
+  // From `now_us`, claims the new versions of `assignment`, and deactivates those that it omits.
+  void apply_assignment(const RouterAssignment& assignment, int64_t now_us);
+
+  // Returns false if there was no optional claim.
+  bool revoke_optional_claims();
+  // Sets the retained share of `ranges` to 0 in all of this process's claims of the open epoch.
+  void evict_ranges(const RangesByHops& ranges);
+  void end_all_claims(int64_t time_us);
+  // Keeps only the active claims, without evictions.
+  void start_next_epoch();
+
+  // Rises with every change.
+  uint64_t get_revision() const { return revision_; }
+  // When the process began to record, or 0.
+  int64_t get_recording_since_us() const { return recording_since_us_; }
+  // Ascending by version, without the inherited ones.
+  std::span<const RouterClaim> get_claims() const { return claims_; }
+  std::vector<ReceivedVersion> list_versions() const;
+
+  // For the sampler. Their ranges are disjoint, and the first belongs to the newest version.
+  std::vector<EffectiveClaim> list_effective_claims() const;
+  // For the checkpoint and the manifest, in normal form. Shedding does not lower these shares.
+  std::vector<Claim> list_stated_claims(int64_t epoch_start_us, int64_t epoch_end_us) const;
+
+ private:
+  void deactivate_claim(RouterClaim& claim, const RouterClaim& successor, int64_t time_us);
+
+  std::vector<RouterClaim> claims_;
+  std::vector<Claim> inherited_claims_;
+  RangesByHops evicted_ranges_;
+  int64_t last_deactivation_us_ = 0;
+  int64_t recording_since_us_ = 0;
+  uint64_t revision_ = 0;
+};
+
+}  // namespace flowstitch::router
