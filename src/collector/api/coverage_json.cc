@@ -168,15 +168,17 @@ Json describe_intervals(std::span<const TimeInterval> intervals) {
 Json describe_path(const Deployment& deployment, const EpochReport& report,
                    const RoutedPath& path) {
   const EpochRecordings& recordings = report.get_recordings();
-  const PathEvaluation evaluation = PathEvaluator(recordings).evaluate_path(path);
+  const ContextIndex& index = report.get_paths().get_index();
+  PathEvaluator evaluator(index);
   Json result = {{"routers", Json::array()},
-                 {"coverage", evaluation.coverage},
+                 {"coverage", evaluator.compute_coverage(path)},
                  {"routed_intervals_us", describe_intervals(path.intervals)},
-                 {"uncovered_ranges", describe_ranges(evaluation.uncovered_ranges)},
+                 {"uncovered_ranges", describe_ranges(find_uncovered_ranges(index, path))},
                  {"losses", Json::array()}};
-  for (const PathLoss& loss : evaluation.losses) {
-    const pb::Gap* gap =
-        loss.gap_index == kUnassignedGapIndex ? nullptr : &recordings.gaps[loss.gap_index];
+  for (const PathLoss& loss : evaluator.list_losses()) {
+    const pb::Gap* gap = loss.gap_index == index.get_unassigned_gap_index()
+                             ? nullptr
+                             : &recordings.gaps[loss.gap_index];
     result["losses"].push_back(
         {{"router", describe_router(deployment, gap ? gap->router() : kNoRouter)},
          {"reason", get_reason_name(gap ? gap->reason() : pb::Gap::UNASSIGNED)},
@@ -200,7 +202,7 @@ Json describe_pairs(const Deployment& deployment, const EpochReport& report) {
     Json& row = rows.emplace_back();
     Json& listed_row = listed_rows.emplace_back();
     for (size_t egress = 0; egress < routers.size(); ++egress) {
-      const auto coverage = report.get_pair_coverage(routers[ingress], routers[egress]);
+      const auto coverage = report.get_paths().get_pair_coverage(routers[ingress], routers[egress]);
       row.push_back(coverage ? Json(std::min(*coverage, bounds[egress])) : Json());
       listed_row.push_back(describe_optional(coverage));
     }

@@ -63,26 +63,24 @@ PathSelection parse_path_selection(const Deployment& deployment, const ApiReques
     }
     return router;
   };
-  return {parse_router("ingress"),
-          parse_router("egress"),
-          parse_router("router"),
-          request.get_number("below", 0, 1),
-          request.get_integer("limit", 1, kMaxPathLimit),
-          request.get_flag("details")};
+  return {parse_router("ingress"), parse_router("egress"), parse_router("router"),
+          request.get_number("below", 0, 1), request.get_integer("limit", 1, kMaxPathLimit)};
 }
 
 ApiResponse serve_paths(const CoverageSources& sources, const EpochReportPointer& report,
                         const ApiRequest& request) {
   const Deployment& deployment = sources.context.deployment;
   const PathSelection selection = parse_path_selection(deployment, request);
+  const bool has_details = request.get_flag("details");
   std::string summary =
       format_json(describe_summary(deployment, *sources.summaries.summarize_report(*report)));
   summary.pop_back();
-  return {.write_body = [&deployment, report, selection, summary](const ByteSink& sink) {
-    sink(summary + ",\"paths\":[");
-    write_paths(deployment, *report, selection, sink);
-    sink("\n]}");
-  }};
+  return {
+      .write_body = [&deployment, report, selection, has_details, summary](const ByteSink& sink) {
+        sink(summary + ",\"paths\":[");
+        write_paths(deployment, *report, selection, has_details, sink);
+        sink("\n]}");
+      }};
 }
 
 ApiResponse serve_pairs(const CoverageSources& sources, const EpochReportPointer& report,

@@ -70,51 +70,13 @@ class PathWriter {
   std::string buffer_;
 };
 
-// `visit_path` may lower selection.below.
-void visit_matching_paths(const EpochReport& report, const PathSelection& selection,
-                          const EpochReport::Visitor& visit_path) {
-  const auto is_below = [&](double coverage) {
-    return !selection.below || coverage < selection.below;
-  };
-  PathEvaluator evaluator(report.get_recordings());
-  for (const RouterId egress : report.get_edge_routers()) {
-    if (selection.egress && egress != selection.egress) continue;
-    const double min_coverage = report.get_egress_coverage(egress);
-    if (!is_below(min_coverage)) continue;
-    report.get_paths().visit_paths(egress, [&](const RoutedPath& path) {
-      const RouterId ingress = path.routers.front();
-      if ((!selection.ingress || ingress == selection.ingress) &&
-          is_below(report.get_pair_coverage(ingress, egress).value_or(0)) &&
-          (!selection.router || std::ranges::count(path.routers, *selection.router) > 0)) {
-        const double coverage = report.compute_path_coverage(path, evaluator);
-        if (is_below(coverage)) visit_path(path, coverage);
-      }
-      return is_below(min_coverage);
-    });
-  }
-}
-
-void visit_worst_paths(const EpochReport& report, const PathSelection& selection,
-                       const EpochReport::Visitor& visit_path) {
-  std::multimap<double, std::pair<std::vector<RouterId>, std::vector<TimeInterval>>> paths;
-  PathSelection candidates = selection;  // Its bound falls once `paths` is full.
-  visit_matching_paths(report, candidates, [&](const RoutedPath& path, double coverage) {
-    if (paths.size() == selection.limit) paths.erase(std::prev(paths.end()));
-    paths.insert({coverage,
-                  {{path.routers.begin(), path.routers.end()},
-                   {path.intervals.begin(), path.intervals.end()}}});
-    if (paths.size() == selection.limit) candidates.below = paths.rbegin()->first;
-  });
-  for (const auto& [coverage, path] : paths) visit_path({path.first, path.second}, coverage);
-}
-
 }  // namespace
 
 void write_paths(const Deployment& deployment, const EpochReport& report,
-                 const PathSelection& selection, const ByteSink& sink) {
-  PathWriter writer(deployment, report, selection.has_details, sink);
-  const auto visit_paths = selection.limit ? visit_worst_paths : visit_matching_paths;
-  visit_paths(report, selection, std::bind_front(&PathWriter::write_path, &writer));
+                 const PathSelection& selection, bool has_details, const ByteSink& sink) {
+  PathWriter writer(deployment, report, has_details, sink);
+  visit_selected_paths(report.get_paths(), selection,
+                       std::bind_front(&PathWriter::write_path, &writer));
   writer.flush_buffer();
 }
 

@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <iterator>
 #include <map>
-#include <mutex>
 #include <optional>
 
 #include "common/base/error.h"
@@ -22,10 +21,6 @@ struct DecodedManifest {
   bool has_measurement = false;
   bool reaches_end = false;  // Its process ran until the end of the epoch.
 };
-
-uint32_t get_context_key(const Context& context) {
-  return pack_hops(context.next, context.previous);
-}
 
 using ClaimsByContext = std::map<uint32_t, std::vector<ContextClaims>>;
 
@@ -123,11 +118,6 @@ class RecordingsReader {
         router.has_observed_all = router.has_observed_all && !hides_contexts(reason);
         recordings_.gaps.push_back(gap);
       }
-    }
-    recordings_.distinct_recordings.resize(recording_indexes_.size());
-    while (!recording_indexes_.empty()) {
-      auto entry = recording_indexes_.extract(recording_indexes_.begin());
-      recordings_.distinct_recordings[entry.mapped()] = std::move(entry.key());
     }
     return std::move(recordings_);
   }
@@ -237,17 +227,18 @@ class RecordingsReader {
     }
   }
 
-  void add_contexts(const ClaimsByContext& claims_by_context, RouterRecording& router) {
-    std::vector<ContextRecording> recordings;
+  void add_contexts(const ClaimsByContext& claims_by_context, RouterRecording& router) const {
+    std::map<ContextRecording, uint32_t> indexes;
     for (const auto& [key, sources] : claims_by_context) {
       router.context_keys.push_back(key);
-      recordings.push_back(build_context_recording(config_.timing, snapshot_.epoch, sources));
-    }
-    const std::lock_guard lock(recording_indexes_mutex_);
-    for (ContextRecording& recording : recordings) {
-      const auto entry =
-          recording_indexes_.try_emplace(std::move(recording), recording_indexes_.size());
+      const auto entry = indexes.try_emplace(
+          build_context_recording(config_.timing, snapshot_.epoch, sources), indexes.size());
       router.recording_indexes.push_back(entry.first->second);
+    }
+    router.recordings.resize(indexes.size());
+    while (!indexes.empty()) {
+      auto entry = indexes.extract(indexes.begin());
+      router.recordings[entry.mapped()] = std::move(entry.key());
     }
   }
 
@@ -305,8 +296,6 @@ class RecordingsReader {
   std::vector<bool> has_lost_manifest_;
   uint32_t hash_key_id_ = 0;
   std::vector<std::map<pb::Gap::Reason, pb::Gap>> router_gaps_;
-  std::mutex recording_indexes_mutex_;
-  std::map<ContextRecording, uint32_t> recording_indexes_;
   EpochRecordings recordings_;
 };
 
@@ -314,15 +303,8 @@ class RecordingsReader {
 
 const ContextRecording* EpochRecordings::find_context(const Context& context) const {
   const RouterRecording& router = routers[context.router];
-  const std::vector<uint32_t>& keys = router.context_keys;
-  if (keys.empty()) return nullptr;
-  const uint32_t key = get_context_key(context);
-  // A binary search without branches, which would be mispredicted half of the time.
-  size_t index = 0;
-  for (size_t length = keys.size(); length > 1; length -= length / 2) {
-    index = keys[index + length / 2] <= key ? index + length / 2 : index;
-  }
-  return keys[index] == key ? &distinct_recordings[router.recording_indexes[index]] : nullptr;
+  const uint32_t index = router.find_recording_index(context);
+  return index == kNoRecording ? nullptr : &router.recordings[index];
 }
 
 uint64_t CoverageConfig::compute_digest(Epoch epoch) const {

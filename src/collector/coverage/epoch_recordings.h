@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <vector>
 
 #include "collector/coverage/context_recording.h"
@@ -11,6 +12,12 @@
 #include "common/protocol/object_store.h"
 
 namespace flowstitch::collector {
+
+inline constexpr uint32_t kNoRecording = UINT32_MAX;
+
+inline uint32_t get_context_key(const Context& context) {
+  return pack_hops(context.next, context.previous);
+}
 
 struct RouterRecording {
   bool has_manifest = false;
@@ -23,16 +30,28 @@ struct RouterRecording {
   uint32_t record_budget = 0;
   double retained_share = 1;        // The least of its manifests.
   std::vector<size_t> gap_indexes;  // Into EpochRecordings::gaps.
-  // Parallel arrays, ascending by pack_hops(next, previous), which is the order in which a search
+  // Parallel arrays, ascending by get_context_key, which is the order in which a search
   // from the egress visits the contexts.
   std::vector<uint32_t> context_keys;
-  std::vector<uint32_t> recording_indexes;  // Into EpochRecordings::distinct_recordings.
+  std::vector<uint32_t> recording_indexes;   // Into `recordings`.
+  std::vector<ContextRecording> recordings;  // Distinct.
+
+  // Returns kNoRecording if the context had no range.
+  uint32_t find_recording_index(const Context& context) const {
+    if (context_keys.empty()) return kNoRecording;
+    const uint32_t key = get_context_key(context);
+    // A binary search without branches, which would be mispredicted half of the time.
+    size_t index = 0;
+    for (size_t length = context_keys.size(); length > 1; length -= length / 2) {
+      index = context_keys[index + length / 2] <= key ? index + length / 2 : index;
+    }
+    return context_keys[index] == key ? recording_indexes[index] : kNoRecording;
+  }
 };
 
 struct EpochRecordings {
   std::vector<RouterRecording> routers;  // Indexed by RouterId.
   std::vector<pb::Gap> gaps;  // One per router and reason, without path_count and expected_loss.
-  std::vector<ContextRecording> distinct_recordings;
   // As in CoverageSummary.
   std::vector<uint32_t> batch_counts;
   std::vector<uint32_t> unfinished_routers;
@@ -43,6 +62,13 @@ struct EpochRecordings {
   const ContextRecording* find_context(const Context& context) const;
 };
 
+// For one egress router.
+struct PathLimits {
+  // With more paths, classify_paths bounds them. The default grows with the router count.
+  std::optional<size_t> max_enumerated_path_count;
+  size_t max_exact_class_count = 32'768;
+};
+
 struct CoverageConfig {
   Timing timing;
   size_t router_count = 0;
@@ -50,7 +76,7 @@ struct CoverageConfig {
   size_t thread_count = 1;  // Does not affect the result.
   // False before a router was added to the deployment and after it was retired.
   std::function<bool(RouterId, Epoch)> is_router_active = [](RouterId, Epoch) { return true; };
-  size_t max_exact_class_count = 32'768;  // See PathClassifier.
+  PathLimits path_limits;
   // The edge routers are those of the HistoryBuilder for which this is true.
   std::function<bool(RouterId, Epoch)> is_edge_router = [](RouterId, Epoch) { return true; };
 

@@ -5,10 +5,8 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <deque>
 #include <set>
 
-#include "collector/coverage/path_classes.h"
 #include "collector/measurement/measured_manifest.h"
 #include "common/base/error.h"
 #include "common/base/invariant.h"
@@ -54,6 +52,29 @@ void add_router_totals(const EpochRecordings& recordings, pb::CoverageSummary& s
     if (router.record_budget == 0) continue;
     const double utilization = static_cast<double>(router.record_count) / router.record_budget;
     summary.set_peak_utilization(std::max(summary.peak_utilization(), utilization));
+  }
+}
+
+PairWeights weigh_pairs(const AuditSample& sample, size_t router_count) {
+  PairWeights weights(router_count);
+  for (const AuditFlow& flow : sample.get_flows()) {
+    if (!flow.is_from_router) weights[flow.egress].push_back({flow.ingress, flow.pair_weight});
+  }
+  return weights;
+}
+
+// The gaps of `summary` must be those of the recordings, and then UNASSIGNED.
+void add_path_totals(const ListedPaths& paths, pb::CoverageSummary& summary) {
+  const PathTotals& totals = paths.get_totals();
+  summary.set_min_listed_coverage(paths.get_min_coverage());
+  summary.set_path_count(limit_path_count(totals.path_count));
+  summary.set_full_path_count(limit_path_count(totals.full_path_count));
+  const double divisor = totals.weight_sum > 0 ? totals.weight_sum : 1;
+  summary.set_expected_coverage(totals.coverage_sum / divisor);
+  for (int index = 0; index < summary.gaps_size(); ++index) {
+    pb::Gap& gap = *summary.mutable_gaps(index);
+    gap.set_path_count(limit_path_count(totals.lossy_path_counts[index]));
+    gap.set_expected_loss(totals.loss_sums[index] / divisor);
   }
 }
 
@@ -141,27 +162,11 @@ bool has_all_manifests(const CoverageConfig& config, const EpochSnapshot& snapsh
   return std::ranges::count(is_awaited, true) == 0;
 }
 
-// Each sum adds the mean over a pair's paths times the pair's weight, for all pairs with one egress
-// router.
-struct EpochReport::EgressTotals {
-  double weight_sum = 0;
-  double coverage_sum = 0;
-  double path_count = 0;
-  double full_path_count = 0;
-  // Indexed like the gaps of the summary.
-  std::vector<double> loss_sums;
-  std::vector<double> lossy_path_counts;
-};
-
 EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
                          const EpochHistoryPointer& history, const ExternalEvidence* evidence)
     : timing_(config.timing),
       thread_count_(config.thread_count),
-      max_exact_class_count_(config.max_exact_class_count),
-      recordings_(read_recordings(config, snapshot, evidence)),
-      paths_(timing_, snapshot.epoch, history, list_active_flags(recordings_),
-             list_edge_flags(config, snapshot.epoch)),
-      pair_coverages_(config.router_count) {
+      recordings_(read_recordings(config, snapshot, evidence)) {
   summary_.set_format_version(kCoverageSummaryFormatVersion);
   summary_.set_epoch(snapshot.epoch);
   summary_.set_snapshot_digest(snapshot.digest);
@@ -191,10 +196,14 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
 
   const AuditSample sample(timing_, snapshot, config.router_count,
                            find_routers_without_batches(recordings_));
+  paths_.emplace(config, snapshot.epoch, recordings_,
+                 EpochRoutes(timing_, snapshot.epoch, history, list_active_flags(recordings_),
+                             list_edge_flags(config, snapshot.epoch)),
+                 weigh_pairs(sample, config.router_count));
+  add_path_totals(*paths_, summary_);
   add_measurements(snapshot, sample, *history, evidence);
   const NetworkBound bound = compute_network_bound(get_walk_inputs());
   summary_.set_unlisted_path_coverage(bound.coverage);
-  evaluate_paths(sample);
   add_network_gaps(bound, summary_);
   if (has_earlier_release) *summary_.add_gaps() = make_gap(kNoRouter, pb::Gap::DISCARD);
   summary_.set_revision(compute_report_revision(summary_, snapshot));
@@ -209,28 +218,6 @@ const PairMatrix& EpochReport::get_pair_bounds() const {
     pair_bounds_ = compute_pair_bounds(get_walk_inputs(), get_edge_routers());
   });
   return pair_bounds_;
-}
-
-std::optional<double> EpochReport::get_pair_coverage(RouterId ingress, RouterId egress) const {
-  const double coverage = pair_coverages_[egress][ingress];
-  return std::isinf(coverage) ? std::nullopt : std::optional(coverage);
-}
-
-double EpochReport::get_egress_coverage(RouterId egress) const {
-  return std::ranges::min(pair_coverages_[egress]);
-}
-
-double EpochReport::compute_path_coverage(const RoutedPath& path, PathEvaluator& evaluator) const {
-  if (pair_coverages_[path.routers.back()][path.routers.front()] == 1) return 1;
-  return evaluator.evaluate_path(path).coverage;
-}
-
-void EpochReport::visit_paths(RouterId egress, const Visitor& visit_path) const {
-  PathEvaluator evaluator(recordings_);
-  paths_.visit_paths(egress, [&](const RoutedPath& path) {
-    visit_path(path, compute_path_coverage(path, evaluator));
-    return true;
-  });
 }
 
 void EpochReport::add_measurements(const EpochSnapshot& snapshot, const AuditSample& sample,
@@ -284,90 +271,6 @@ std::map<RouterId, double> EpochReport::add_silent_routers(std::span<const Route
     local_flow_counts[routers[index]] = flow_counts[index];
   }
   return local_flow_counts;
-}
-
-void EpochReport::evaluate_paths(const AuditSample& sample) {
-  const std::vector<RouterId>& edge_routers = get_edge_routers();
-  std::vector<std::vector<const AuditFlow*>> flows_by_egress(pair_coverages_.size());
-  for (const AuditFlow& flow : sample.get_flows()) {
-    if (!flow.is_from_router) flows_by_egress[flow.egress].push_back(&flow);
-  }
-  // All pairs share one more flow, so that a pair without sampled flows still counts.
-  const double min_weight = 1 / std::pow(edge_routers.size(), 2);
-  std::vector<EgressTotals> totals(edge_routers.size());
-  std::deque<PathClassifier> classifiers;
-  while (classifiers.size() < thread_count_) {
-    classifiers.emplace_back(timing_, summary_.epoch(), recordings_, max_exact_class_count_);
-  }
-  run_tasks(totals.size(), {thread_count_}, [&](size_t index, size_t thread_index) {
-    std::vector<double> pair_weights(pair_coverages_.size(), min_weight);
-    for (const AuditFlow* flow : flows_by_egress[edge_routers[index]]) {
-      pair_weights[flow->ingress] += flow->pair_weight;
-    }
-    totals[index] = evaluate_egress(edge_routers[index], pair_weights, classifiers[thread_index]);
-  });
-  summarize_paths(totals);
-}
-
-EpochReport::EgressTotals EpochReport::evaluate_egress(RouterId egress,
-                                                       std::span<const double> pair_weights,
-                                                       PathClassifier& classifier) {
-  const size_t router_count = pair_coverages_.size();
-  std::vector<double>& min_coverages = pair_coverages_[egress] =
-      std::vector(router_count, HUGE_VAL);
-  std::vector<double> path_counts(router_count);
-  std::vector<double> coverage_sums(router_count);
-  std::vector<std::pair<RouterId, PathLoss>> ingress_losses;  // Summed over a class's paths.
-  EgressTotals totals{.loss_sums = std::vector<double>(summary_.gaps_size()),
-                      .lossy_path_counts = std::vector<double>(summary_.gaps_size())};
-  EgressRoutes routes(paths_, egress);
-  classifier.visit_classes(routes, [&](const PathClass& paths) {
-    min_coverages[paths.ingress] = std::min(min_coverages[paths.ingress], paths.coverage);
-    path_counts[paths.ingress] += paths.path_count;
-    coverage_sums[paths.ingress] += paths.path_count * paths.coverage;
-    totals.path_count += paths.path_count;
-    if (paths.coverage == 1) totals.full_path_count += paths.path_count;
-    for (const PathLoss& loss : paths.losses) {
-      const size_t gap_index = std::min(loss.gap_index, recordings_.gaps.size());
-      totals.lossy_path_counts[gap_index] += paths.path_count;
-      ingress_losses.push_back({paths.ingress, {gap_index, paths.path_count * loss.share}});
-    }
-  });
-  for (const auto& [ingress, loss] : ingress_losses) {
-    totals.loss_sums[loss.gap_index] += pair_weights[ingress] * loss.share / path_counts[ingress];
-  }
-  for (const RouterId ingress : get_edge_routers()) {
-    if (path_counts[ingress] == 0) continue;
-    totals.weight_sum += pair_weights[ingress];
-    totals.coverage_sum += pair_weights[ingress] * (coverage_sums[ingress] / path_counts[ingress]);
-  }
-  return totals;
-}
-
-void EpochReport::summarize_paths(const std::vector<EgressTotals>& totals) {
-  double min_coverage = 1;
-  for (const RouterId egress : get_edge_routers()) {
-    min_coverage = std::min(min_coverage, get_egress_coverage(egress));
-  }
-  summary_.set_min_listed_coverage(min_coverage);
-  const auto sum_totals = [&](double EgressTotals::*field) {
-    double sum = 0;
-    for (const EgressTotals& total : totals) sum += total.*field;
-    return sum;
-  };
-  summary_.set_path_count(limit_path_count(sum_totals(&EgressTotals::path_count)));
-  summary_.set_full_path_count(limit_path_count(sum_totals(&EgressTotals::full_path_count)));
-  const double weight_sum = sum_totals(&EgressTotals::weight_sum);
-  const double divisor = weight_sum > 0 ? weight_sum : 1;
-  summary_.set_expected_coverage(sum_totals(&EgressTotals::coverage_sum) / divisor);
-  for (const EgressTotals& total : totals) {
-    for (int index = 0; index < summary_.gaps_size(); ++index) {
-      pb::Gap& gap = *summary_.mutable_gaps(index);
-      gap.set_path_count(
-          limit_path_count(static_cast<double>(gap.path_count()) + total.lossy_path_counts[index]));
-      gap.set_expected_loss(gap.expected_loss() + total.loss_sums[index] / divisor);
-    }
-  }
 }
 
 }  // namespace flowstitch::collector

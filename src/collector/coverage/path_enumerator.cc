@@ -2,119 +2,30 @@
 
 #include <algorithm>
 #include <iterator>
-#include <map>
 #include <numeric>
 
-namespace flowstitch::collector {
+#include "collector/coverage/bit_ranges.h"
 
+namespace flowstitch::collector {
 namespace {
 
-constexpr size_t kWordBits = 64;
-
-void add_state(std::vector<uint64_t>& states, size_t state_index, size_t state_count) {
-  states.resize((state_count + kWordBits - 1) / kWordBits);
-  states[state_index / kWordBits] |= uint64_t{1} << state_index % kWordBits;
-}
-
-// The last `hop_count` elements of `routers` receive the path from `router` on, which is a shortest
-// one in the states of `group`. Returns false once `visit_path` has.
-bool visit_longer_paths(EgressRoutes& routes, RouterId router, const StateGroup& group,
-                        std::span<RouterId> routers, size_t hop_count,
-                        const PathVisitor& visit_path) {
-  routers.last(hop_count).front() = router;
-  bool continues =
-      !routes.is_edge(router) || visit_path({routers.last(hop_count), group.intervals});
-  routes.visit_previous_hops(router, group, [&](RouterId previous, const StateGroup& remaining) {
-    continues = continues &&
-                visit_longer_paths(routes, previous, remaining, routers, hop_count + 1, visit_path);
-  });
-  return continues;
-}
+// Most groups recur for other egress routers, so they are kept up to this count.
+constexpr size_t kMaxKeptGroupCount = 16'384;
 
 }  // namespace
 
-EgressRoutes::EgressRoutes(const PathEnumerator& enumerator, RouterId egress)
-    : enumerator_(enumerator),
-      egress_(egress),
-      word_count_(enumerator.all_states_.size()),
-      common_states_(word_count_) {
-  const auto& states = enumerator_.history_->states;
-  std::map<const uint64_t*, StateSet> states_by_distances;  // Most states share their distances.
-  for (size_t index = 0; index < states.size(); ++index) {
-    add_state(states_by_distances[states[index]->get_distances_to(egress).data()], index,
-              states.size());
-  }
-  const std::vector groups(states_by_distances.begin(), states_by_distances.end());
-  link_offsets_.resize(states[0]->get_router_count() + 1);
-  for (const auto& [link, up_states] : enumerator_.links_) {
-    for (const auto& [distances, group_states] : groups) {
-      if (distances[link.target] + link.weight != distances[link.source]) continue;
-      size_t& link_count = link_offsets_[link.target + 1];
-      if (link_count == 0 || link_sources_.back() != link.source) {
-        ++link_count;
-        link_sources_.push_back(link.source);
-        link_states_.resize(link_states_.size() + word_count_);
-      }
-      const std::span shortest_states = std::span(link_states_).last(word_count_);
-      for (size_t word = 0; word < word_count_; ++word) {
-        shortest_states[word] |= up_states[word] & group_states[word];
-      }
-    }
-  }
-  std::partial_sum(link_offsets_.begin(), link_offsets_.end(), link_offsets_.begin());
-}
-
-const StateGroup* EgressRoutes::restrict_group(const StateGroup& group, size_t link) {
-  uint64_t kept_bits = 0;
-  uint64_t removed_bits = 0;
-  for (size_t word = 0; word < word_count_; ++word) {
-    common_states_[word] = group.states[word] & link_states_[link * word_count_ + word];
-    kept_bits |= common_states_[word];
-    removed_bits |= common_states_[word] ^ group.states[word];
-  }
-  if (kept_bits == 0) return nullptr;
-  return removed_bits == 0 ? &group : &find_group(common_states_);
-}
-
-const StateGroup& EgressRoutes::find_group(const StateSet& states) {
-  StateGroup& group = groups_[states];
-  if (!group.states.empty()) return group;
-  group.states = states;
-  std::vector<TimeInterval> intervals;
-  for (size_t index = 0; index < enumerator_.state_intervals_.size(); ++index) {
-    if ((states[index / kWordBits] >> index % kWordBits & 1) == 0) continue;
-    std::ranges::copy(enumerator_.state_intervals_[index], std::back_inserter(intervals));
-  }
-  std::ranges::sort(intervals);
-  std::vector<TimeInterval>& joined = group.intervals;
-  for (const TimeInterval& interval : intervals) {
-    if (joined.empty() || interval.first_us > joined.back().last_us) joined.push_back(interval);
-    joined.back().last_us = std::max(joined.back().last_us, interval.last_us);
-  }
-  return group;
-}
-
-PathEnumerator::PathEnumerator(const Timing& timing, Epoch epoch, EpochHistoryPointer history,
-                               const std::vector<bool>& is_active,
-                               const std::vector<bool>& may_be_edge)
-    : history_(std::move(history)), state_intervals_(history_->states.size()) {
+EpochRoutes::EpochRoutes(const Timing& timing, Epoch epoch, EpochHistoryPointer history,
+                         std::vector<bool> is_active, const std::vector<bool>& may_be_edge)
+    : history_(std::move(history)),
+      is_active_(std::move(is_active)),
+      state_intervals_(history_->states.size()) {
   const RoutingState& state = *history_->states.front();
-  for (RouterId router = 0; router < state.get_router_count(); ++router) {
-    is_edge_.push_back(state.is_edge(router) && (may_be_edge.empty() || may_be_edge[router]));
-    if (is_edge_[router] && is_active[router]) edge_routers_.push_back(router);
+  for (RouterId router = 0; router < get_router_count(); ++router) {
+    const bool is_edge =
+        state.is_edge(router) && is_active_[router] && (may_be_edge.empty() || may_be_edge[router]);
+    is_edge_.push_back(is_edge ? 1 : 0);
+    if (is_edge) edge_routers_.push_back(router);
   }
-  const auto is_before = [](const Link& left, const Link& right) {
-    return std::tie(left.target, left) < std::tie(right.target, right);
-  };
-  std::map<Link, StateSet, decltype(is_before)> states_by_link;
-  const size_t state_count = history_->states.size();
-  for (size_t index = 0; index < state_count; ++index) {
-    add_state(all_states_, index, state_count);
-    for (const Link& link : history_->states[index]->get_links()) {
-      if (is_active[link.source]) add_state(states_by_link[link], index, state_count);
-    }
-  }
-  for (auto& [link, states] : states_by_link) links_.push_back({link, std::move(states)});
   const auto clamp_to_epoch = [&](int64_t time_us) {
     return std::clamp(time_us, timing.get_start_us(epoch), timing.get_end_us(epoch) - 1);
   };
@@ -124,10 +35,121 @@ PathEnumerator::PathEnumerator(const Timing& timing, Epoch epoch, EpochHistoryPo
   }
 }
 
-void PathEnumerator::visit_paths(RouterId egress, const PathVisitor& visit_path) const {
-  EgressRoutes routes(*this, egress);
-  std::vector<RouterId> routers(history_->states[0]->get_router_count());
-  visit_longer_paths(routes, egress, routes.get_all_states(), routers, 1, visit_path);
+std::vector<int64_t> EpochRoutes::list_start_times_us() const {
+  std::vector<int64_t> times_us;
+  for (const std::vector<TimeInterval>& intervals : state_intervals_) {
+    for (const TimeInterval& interval : intervals) times_us.push_back(interval.first_us);
+  }
+  return times_us;
+}
+
+PathEnumerator::PathEnumerator(const EpochRoutes& routes)
+    : routes_(routes),
+      word_count_(count_words(routes.state_intervals_.size())),
+      changing_states_(routes.get_router_count()),
+      common_states_(word_count_),
+      path_routers_(routes.get_router_count()) {}
+
+void PathEnumerator::select_egress(RouterId egress) {
+  egress_ = egress;
+  if (groups_.size() > kMaxKeptGroupCount) groups_.clear();
+  StateSet all_states(word_count_);
+  set_bit_range(0, routes_.state_intervals_.size() - 1, all_states.data());
+  all_states_ = &find_group(all_states);
+
+  state_routes_.clear();
+  for (const RoutingStatePointer& state : routes_.history_->states) {
+    const TargetRoutes& target_routes = state->get_routing().get_routes(egress);
+    if (!state_routes_.empty() && state_routes_.back() != &target_routes) {
+      for (const RouterId router : target_routes.find_changed_routers(*state_routes_.back())) {
+        if (routes_.is_active_[router]) changing_states_[router].push_back(state_routes_.size());
+      }
+    }
+    state_routes_.push_back(&target_routes);
+  }
+  outgoing_links_.clear();
+  link_states_.clear();
+  for (RouterId router = 0; router < routes_.get_router_count(); ++router) {
+    if (!changing_states_[router].empty()) {
+      add_changing_links(router);
+    } else if (routes_.is_active_[router]) {
+      for (const RouterId next : state_routes_[0]->get_next_hops(router)) {
+        outgoing_links_.push_back({router, next});
+      }
+    }
+  }
+
+  // A counting sort, which leaves the start of each target's links in link_offsets_.
+  link_offsets_.assign(routes_.get_router_count() + 2, 0);
+  for (const RoutedLink& link : outgoing_links_) ++link_offsets_[link.target + 2];
+  std::partial_sum(link_offsets_.begin(), link_offsets_.end(), link_offsets_.begin());
+  incoming_links_.resize(outgoing_links_.size());
+  for (const RoutedLink& link : outgoing_links_) {
+    incoming_links_[link_offsets_[link.target + 1]++] = link;
+  }
+}
+
+void PathEnumerator::add_changing_links(RouterId router) {
+  std::vector<uint32_t>& end_states = changing_states_[router];
+  end_states.push_back(state_routes_.size());
+  const auto first_index = std::ssize(outgoing_links_);
+  uint32_t first_state = 0;
+  for (const uint32_t end_state : end_states) {
+    for (const RouterId next : state_routes_[first_state]->get_next_hops(router)) {
+      auto link = std::ranges::find(outgoing_links_.begin() + first_index, outgoing_links_.end(),
+                                    next, &RoutedLink::target);
+      if (link == outgoing_links_.end()) {
+        link = outgoing_links_.insert(link,
+                                      {router, next, static_cast<uint32_t>(link_states_.size())});
+        link_states_.resize(link_states_.size() + word_count_);
+      }
+      set_bit_range(first_state, end_state - 1, &link_states_[link->states_offset]);
+    }
+    first_state = end_state;
+  }
+  end_states.clear();
+}
+
+void PathEnumerator::mark_later_routers(RouterId via) {
+  is_later_.assign(routes_.get_router_count(), false);
+  std::vector<RouterId> queue = {via};
+  for (size_t index = 0; index < queue.size(); ++index) {
+    for (const RoutedLink& link :
+         std::ranges::equal_range(outgoing_links_, queue[index], {}, &RoutedLink::source)) {
+      if (!is_later_[link.target]) queue.push_back(link.target);
+      is_later_[link.target] = true;
+    }
+  }
+}
+
+const StateGroup* PathEnumerator::restrict_group(const StateGroup& group, const RoutedLink& link) {
+  uint64_t kept_bits = 0;
+  uint64_t removed_bits = 0;
+  for (size_t word = 0; word < word_count_; ++word) {
+    common_states_[word] = group.states[word] & link_states_[link.states_offset + word];
+    kept_bits |= common_states_[word];
+    removed_bits |= common_states_[word] ^ group.states[word];
+  }
+  if (kept_bits == 0) return nullptr;
+  return removed_bits == 0 ? &group : &find_group(common_states_);
+}
+
+const StateGroup& PathEnumerator::find_group(const StateSet& states) {
+  StateGroup& group = groups_[states];
+  if (!group.states.empty()) return group;
+  group.states = states;
+  std::vector<TimeInterval> intervals;
+  for (size_t index = 0; index < routes_.state_intervals_.size(); ++index) {
+    if ((states[index / kWordBits] >> index % kWordBits & 1) == 0) continue;
+    std::ranges::copy(routes_.state_intervals_[index], std::back_inserter(intervals));
+  }
+  std::ranges::sort(intervals);
+  std::vector<TimeInterval>& joined = group.intervals;
+  for (const TimeInterval& interval : intervals) {
+    if (joined.empty() || interval.first_us > joined.back().last_us) joined.push_back(interval);
+    joined.back().last_us = std::max(joined.back().last_us, interval.last_us);
+  }
+  return group;
 }
 
 }  // namespace flowstitch::collector

@@ -1,6 +1,9 @@
 #include <gtest/gtest.h>
 
+#include <numeric>
+
 #include "collector/coverage/epoch_report.h"
+#include "collector/coverage/path_selection.h"
 #include "collector/history/history_builder.h"
 #include "common/base/hash_ranges.h"
 #include "tests/collector/coverage/reference_coverage.h"
@@ -12,6 +15,31 @@ namespace {
 constexpr int64_t kEpochUs = 40;
 constexpr size_t kRouterCount = 6;
 constexpr uint64_t kSliceCount = 8;
+
+constexpr double kShareRounding = 1e-9;
+
+using GapKey = std::pair<uint32_t, pb::Gap::Reason>;
+
+struct ListedPath {
+  RouterPath routers;
+  double coverage = 0;
+
+  bool operator==(const ListedPath&) const = default;
+};
+
+std::vector<ListedPath> list_paths(const EpochReport& report, const PathSelection& selection) {
+  std::vector<ListedPath> paths;
+  visit_selected_paths(report.get_paths(), selection, [&](const RoutedPath& path, double coverage) {
+    paths.push_back({{path.routers.begin(), path.routers.end()}, coverage});
+  });
+  return paths;
+}
+
+void check_explained_loss(const pb::CoverageSummary& summary) {
+  double explained_share = summary.expected_coverage();
+  for (const pb::Gap& gap : summary.gaps()) explained_share += gap.expected_loss();
+  EXPECT_NEAR(explained_share, summary.path_count() == 0 ? 0 : 1, 1e-9);
+}
 
 class RandomEpoch {
  public:
@@ -29,61 +57,163 @@ class RandomEpoch {
     }
   }
 
-  void check_report(std::set<double>& seen_coverages) const {
+  std::unique_ptr<EpochReport> compute_report(const PathLimits& limits = {}) const {
     const EpochSnapshot snapshot = inputs_.make_snapshot();
     HistoryBuilder builder(inputs_.timing, topology_, is_edge_);
-    const EpochReport report(
-        {.timing = inputs_.timing, .router_count = kRouterCount, .thread_count = 2}, snapshot,
-        builder.build_history(snapshot));
-    const EpochReport bounded(
-        {.timing = inputs_.timing, .router_count = kRouterCount, .max_exact_class_count = 0},
-        snapshot, builder.build_history(snapshot));
+    const CoverageConfig config{.timing = inputs_.timing,
+                                .router_count = kRouterCount,
+                                .thread_count = 2,
+                                .path_limits = limits};
+    return std::make_unique<EpochReport>(config, snapshot, builder.build_history(snapshot));
+  }
+
+  void check_report(std::set<double>& seen_coverages) const {
+    const auto report = compute_report();
+    const ListedPaths& listed = report->get_paths();
     std::set<RouterPath> paths;
+    std::map<std::pair<RouterId, RouterId>, std::vector<double>> pair_coverages;
+    std::map<GapKey, uint64_t> lossy_path_counts;
+    PathEvaluator evaluator(listed.get_index());
+    visit_selected_paths(listed, {}, [&](const RoutedPath& routed_path, double coverage) {
+      const RouterPath path(routed_path.routers.begin(), routed_path.routers.end());
+      SCOPED_TRACE(testing::PrintToString(path));
+      EXPECT_TRUE(paths.insert(path).second);
+      check_path(listed.get_index(), routed_path, coverage);
+      pair_coverages[{path.front(), path.back()}].push_back(coverage);
+      seen_coverages.insert(coverage);
+      EXPECT_EQ(evaluator.compute_coverage(routed_path), coverage);
+      for (const PathLoss& loss : evaluator.list_losses()) {
+        const pb::Gap gap = loss.gap_index == listed.get_index().get_unassigned_gap_index()
+                                ? make_gap(kNoRouter, pb::Gap::UNASSIGNED)
+                                : report->get_recordings().gaps[loss.gap_index];
+        EXPECT_TRUE(gap.router() == kNoRouter || std::ranges::count(path, gap.router()) == 1);
+        EXPECT_TRUE(loss.share > 0 && loss.share <= 1 - coverage + kShareRounding);
+        ++lossy_path_counts[{gap.router(), gap.reason()}];
+      }
+    });
     double min_coverage = 1;
-    std::map<std::pair<uint32_t, pb::Gap::Reason>, uint64_t> lossy_path_counts;
-    PathEvaluator evaluator(report.get_recordings());
-    for (const RouterId egress : report.get_edge_routers()) {
-      std::map<RouterId, std::optional<double>> pair_coverages;
-      report.visit_paths(egress, [&](const RoutedPath& routed_path, double coverage) {
-        const RouterPath path(routed_path.routers.begin(), routed_path.routers.end());
-        EXPECT_TRUE(paths.insert(path).second);
-        const double expected = ReferenceCoverage(inputs_, list_path_contexts(path))
-                                    .compute_coverage(window_starts_.at(path));
-        EXPECT_NEAR(coverage, expected, 1e-12) << testing::PrintToString(path);
-        EXPECT_EQ(coverage == 1, expected == 1);
-        min_coverage = std::min(min_coverage, coverage);
-        pair_coverages[path[0]] = std::min(pair_coverages[path[0]].value_or(1), coverage);
-        seen_coverages.insert(coverage);
-        for (const PathLoss& loss : evaluator.evaluate_path(routed_path).losses) {
-          const pb::Gap gap = loss.gap_index == kUnassignedGapIndex
-                                  ? make_gap(kNoRouter, pb::Gap::UNASSIGNED)
-                                  : report.get_recordings().gaps[loss.gap_index];
-          ++lossy_path_counts[{gap.router(), gap.reason()}];
+    double mean_sum = 0;
+    uint64_t full_path_count = 0;
+    for (const RouterId egress : report->get_edge_routers()) {
+      for (const RouterId ingress : report->get_edge_routers()) {
+        const auto entry = pair_coverages.find({ingress, egress});
+        if (entry == pair_coverages.end()) {
+          EXPECT_EQ(listed.get_pair_coverage(ingress, egress), std::nullopt);
+          continue;
         }
-      });
-      for (const RouterId ingress : report.get_edge_routers()) {
-        EXPECT_EQ(report.get_pair_coverage(ingress, egress), pair_coverages[ingress]);
-        EXPECT_LE(bounded.get_pair_coverage(ingress, egress).value_or(0),
-                  pair_coverages[ingress].value_or(0) + 1e-12);
+        const std::vector<double>& coverages = entry->second;
+        EXPECT_EQ(listed.get_pair_coverage(ingress, egress), std::ranges::min(coverages));
+        min_coverage = std::min(min_coverage, std::ranges::min(coverages));
+        mean_sum += std::reduce(coverages.begin(), coverages.end()) / coverages.size();
+        full_path_count += std::ranges::count(coverages, 1.0);
       }
     }
-    const pb::CoverageSummary& summary = report.get_summary();
+    const pb::CoverageSummary& summary = report->get_summary();
     EXPECT_EQ(paths.size(), window_starts_.size());
     EXPECT_EQ(summary.path_count(), paths.size());
+    EXPECT_EQ(summary.full_path_count(), full_path_count);
     EXPECT_EQ(summary.min_listed_coverage(), min_coverage);
-    EXPECT_EQ(bounded.get_summary().path_count(), paths.size());
-    EXPECT_EQ(bounded.get_summary().min_listed_coverage() == 1, min_coverage == 1);
+    EXPECT_NEAR(summary.expected_coverage() * pair_coverages.size(), mean_sum, 1e-9);
     for (const pb::Gap& gap : summary.gaps()) {
       EXPECT_EQ(gap.path_count(), (lossy_path_counts[{gap.router(), gap.reason()}]));
     }
-    for (const pb::CoverageSummary& checked : {summary, bounded.get_summary()}) {
-      double explained_share = checked.expected_coverage();
-      for (const pb::Gap& gap : checked.gaps()) explained_share += gap.expected_loss();
-      EXPECT_NEAR(explained_share, paths.empty() ? 0 : 1, 1e-9);
+    check_explained_loss(summary);
+  }
+
+  // Without exact classes, a pair's bound lies between its coverage and the least weight of each
+  // hash on any of its paths at any time.
+  void check_classes() const {
+    const auto report = compute_report();
+    const auto classified = compute_report({.max_enumerated_path_count = 0});
+    const auto bounded =
+        compute_report({.max_enumerated_path_count = 0, .max_exact_class_count = 0});
+    std::map<std::pair<RouterId, RouterId>, std::vector<RouterPath>> pair_paths;
+    for (const auto& [path, starts] : window_starts_) {
+      pair_paths[{path.front(), path.back()}].push_back(path);
+    }
+    for (const auto& [pair, paths] : pair_paths) {
+      const auto [ingress, egress] = pair;
+      const double coverage = report->get_paths().get_pair_coverage(ingress, egress).value_or(-1);
+      EXPECT_EQ(classified->get_paths().get_pair_coverage(ingress, egress), coverage);
+      const double bound = bounded->get_paths().get_pair_coverage(ingress, egress).value_or(-1);
+      EXPECT_LE(bound, coverage);
+      EXPECT_EQ(bound == 1, coverage == 1);
+      EXPECT_GE(bound, compute_common_coverage(paths) - kShareRounding);
+    }
+    const pb::CoverageSummary& summary = report->get_summary();
+    EXPECT_NEAR(classified->get_summary().expected_coverage(), summary.expected_coverage(), 1e-12);
+    EXPECT_EQ(classified->get_summary().full_path_count(), summary.full_path_count());
+    EXPECT_LE(bounded->get_summary().expected_coverage(), summary.expected_coverage() + 1e-12);
+    EXPECT_LE(bounded->get_summary().full_path_count(), summary.full_path_count());
+    for (const EpochReport* checked : {classified.get(), bounded.get()}) {
+      EXPECT_EQ(checked->get_summary().path_count(), summary.path_count());
+      check_explained_loss(checked->get_summary());
+    }
+  }
+
+  void check_selections() {
+    const auto report = compute_report();
+    const std::vector<RouterId>& edges = report->get_edge_routers();
+    const std::vector<ListedPath> all_paths = list_paths(*report, {});
+    for (int count = 0; count < 10 && !all_paths.empty(); ++count) {
+      PathSelection selection;
+      if (draw_below(3) == 0) selection.ingress = edges[draw_below(std::ssize(edges))];
+      if (draw_below(3) == 0) selection.egress = edges[draw_below(std::ssize(edges))];
+      if (draw_below(2) == 0) selection.router = draw_below(kRouterCount);
+      if (draw_below(2) == 0)
+        selection.below = all_paths[draw_below(std::ssize(all_paths))].coverage;
+      if (draw_below(2) == 0) selection.limit = 1 + draw_below(8);
+      std::vector<ListedPath> expected = all_paths;
+      std::erase_if(expected, [&](const ListedPath& path) {
+        const RouterPath& routers = path.routers;
+        return selection.ingress.value_or(routers.front()) != routers.front() ||
+               selection.egress.value_or(routers.back()) != routers.back() ||
+               std::ranges::count(routers, selection.router.value_or(routers.front())) == 0 ||
+               path.coverage >= selection.below.value_or(2);
+      });
+      if (selection.limit) {
+        std::ranges::stable_sort(expected, {}, &ListedPath::coverage);
+        expected.resize(std::min(expected.size(), *selection.limit));
+      }
+      EXPECT_EQ(list_paths(*report, selection), expected);
     }
   }
 
  private:
+  void check_path(const ContextIndex& index, const RoutedPath& routed_path, double coverage) const {
+    const RouterPath path(routed_path.routers.begin(), routed_path.routers.end());
+    const ReferenceCoverage reference(inputs_, list_path_contexts(path));
+    const std::set<int64_t>& starts_us = window_starts_.at(path);
+    const double expected = reference.compute_coverage(starts_us);
+    EXPECT_NEAR(coverage, expected, kShareRounding);
+    EXPECT_LE(coverage, expected + 1e-15);
+    EXPECT_EQ(coverage == 1, expected == 1);
+    EXPECT_GE(coverage, reference.compute_constant_coverage(starts_us) - kShareRounding);
+    const HashRanges uncovered = find_uncovered_ranges(index, routed_path);
+    for (const uint64_t hash : reference.list_first_hashes()) {
+      EXPECT_EQ(contains_hash(uncovered, hash),
+                reference.compute_least_weight(hash, starts_us) == 0);
+    }
+  }
+
+  double compute_common_coverage(const std::vector<RouterPath>& paths) const {
+    std::vector<ReferenceCoverage> references;
+    std::set<uint64_t> bounds = {kHashSpaceSize};
+    for (const RouterPath& path : paths) {
+      bounds.merge(references.emplace_back(inputs_, list_path_contexts(path)).list_first_hashes());
+    }
+    double coverage = 0;
+    for (auto hash = bounds.begin(); *hash < kHashSpaceSize; ++hash) {
+      double weight = 1;
+      for (size_t index = 0; index < paths.size() && weight > 0; ++index) {
+        weight = std::min(
+            weight, references[index].compute_least_weight(*hash, window_starts_.at(paths[index])));
+      }
+      coverage += weight * static_cast<double>(*std::next(hash) - *hash) / kHashSpaceSize;
+    }
+    return coverage;
+  }
+
   int64_t draw_below(int64_t limit) { return static_cast<int64_t>(random_() % limit); }
 
   void add_events(size_t event_count) {
@@ -160,6 +290,20 @@ TEST(RandomEpochTest, MatchesTheReferenceOnEveryPath) {
     RandomEpoch(seed, seed % 6).check_report(coverages);
   }
   EXPECT_TRUE(coverages.contains(0) && coverages.contains(1) && coverages.size() > 100);
+}
+
+TEST(RandomEpochTest, ClassesOfPathsGiveValidBounds) {
+  for (uint32_t seed = 0; seed < 600 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomEpoch(seed, seed % 6).check_classes();
+  }
+}
+
+TEST(RandomEpochTest, SelectsTheSamePathsAsAFilter) {
+  for (uint32_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomEpoch(seed, seed % 6).check_selections();
+  }
 }
 
 TEST(RandomEpochTest, MatchesTheReferenceWithHundredsOfRoutingStates) {

@@ -3,6 +3,7 @@
 
 #include <set>
 
+#include "common/protocol/manifest.h"
 #include "tests/collector/history/reference_paths.h"
 #include "tests/support/epoch_inputs.h"
 
@@ -27,22 +28,52 @@ class ReferenceCoverage {
     double weight = 0;
     for (const Owner& owner : owners_) {
       if (records_throughout(owner, hash, first_us, last_us)) {
-        weight = std::max(weight, owner.manifest->retained_share());
+        weight = std::max(weight, owner.retained_share);
       }
     }
     return weight;
   }
 
+  double compute_least_weight(uint64_t hash, const std::set<int64_t>& window_starts_us) const {
+    double least = 1;
+    for (const int64_t first_us : window_starts_us) {
+      least = std::min(least, compute_weight(hash, first_us));
+    }
+    return least;
+  }
+
+  // The first of each range of hashes that all contexts treat alike.
+  std::set<uint64_t> list_first_hashes() const {
+    return {bounds_.begin(), std::prev(bounds_.end())};
+  }
+
+  // The mean weight of all hashes in the worst of the windows.
   double compute_coverage(const std::set<int64_t>& window_starts_us) const {
+    double least = 1;
+    for (const int64_t first_us : window_starts_us) {
+      least = std::min(least, compute_constant_coverage({first_us}));
+    }
+    return least;
+  }
+
+  // The mean over all hashes of the least weight in any window, which is never greater.
+  double compute_constant_coverage(const std::set<int64_t>& window_starts_us) const {
     double coverage = 0;
     for (auto hash = bounds_.begin(); *hash < kHashSpaceSize; ++hash) {
-      double least_weight = 1;
-      for (const int64_t first_us : window_starts_us) {
-        least_weight = std::min(least_weight, compute_weight(*hash, first_us));
-      }
-      coverage += least_weight * static_cast<double>(*std::next(hash) - *hash) / kHashSpaceSize;
+      coverage += compute_least_weight(*hash, window_starts_us) *
+                  static_cast<double>(*std::next(hash) - *hash) / kHashSpaceSize;
     }
     return coverage;
+  }
+
+  // The times at which a context may stop recording a hash.
+  std::set<int64_t> list_end_times_us() const {
+    std::set<int64_t> times_us;
+    for (const Owner& owner : owners_) {
+      for (const Grant& grant : owner.grants) times_us.insert(grant.end_us);
+      for (const auto& drop : owner.manifest->drops()) times_us.insert(drop.begin_us());
+    }
+    return times_us;
   }
 
  private:
@@ -54,19 +85,29 @@ class ReferenceCoverage {
 
   struct Owner {
     const pb::Manifest* manifest;
+    double retained_share;
     std::vector<Grant> grants;
   };
 
+  // Reads format 1 without the product's conversion.
   void add_owner(const pb::Manifest& manifest, const Context& context) {
-    Owner& owner = owners_.emplace_back(Owner{&manifest});
+    std::map<double, std::vector<Grant>> grants_by_share;
     for (const pb::RecordingPeriod& period : manifest.periods()) {
       for (const ContextRanges& entry : decode_range_table(context.router, period.ranges())) {
         if (entry.context != context) continue;
         for (const HashRange& range : entry.ranges) {
-          owner.grants.push_back({range, period.begin_us(), period.end_us()});
-          bounds_.insert({range.begin, range.end});
+          grants_by_share[manifest.retained_share()].push_back(
+              {range, period.begin_us(), period.end_us()});
         }
       }
+    }
+    for (const Claim& claim : decode_claims(manifest)) {
+      if (claim.hops != pack_hops(context.previous, context.next)) continue;
+      grants_by_share[claim.retained_share].push_back({claim.range, claim.begin_us, claim.end_us});
+    }
+    for (const auto& [share, grants] : grants_by_share) {
+      owners_.push_back({&manifest, share, grants});
+      for (const Grant& grant : grants) bounds_.insert({grant.range.begin, grant.range.end});
     }
   }
 

@@ -31,7 +31,8 @@ class RandomWalks {
     EXPECT_EQ(coverage, compute_reference_bound());
     const auto pair_bounds = compute_pair_bounds(walk_inputs, kWalkRouters);
     for (const std::vector<Context>& walk : walks_) {
-      const double walk_coverage = ReferenceCoverage(inputs_, walk).compute_coverage(list_times());
+      const double walk_coverage =
+          ReferenceCoverage(inputs_, walk).compute_constant_coverage(list_times());
       for (const RouterId egress : kWalkRouters) {
         if (walk.back().next == kNoRouter && egress != walk.back().router) continue;
         EXPECT_LE(pair_bounds[walk[0].router][egress], walk_coverage);
