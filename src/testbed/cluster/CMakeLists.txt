@@ -1,1 +1,1 @@
-add_module(MODULES testbed/oracle)
+add_module(MODULES testbed/oracle PACKAGES libzstd)

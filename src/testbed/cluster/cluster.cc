@@ -41,6 +41,7 @@ std::string read_last_line(const std::string& path) {
 }  // namespace
 
 std::vector<RouterId> list_local_routers(const Scenario& scenario, const TestbedOptions& options) {
+  if (options.assignment) return options.assignment->routers;
   std::vector<RouterId> routers;
   for (size_t router = options.worker_index; router < scenario.topology.get_router_count();
        router += options.worker_count) {
@@ -51,7 +52,7 @@ std::vector<RouterId> list_local_routers(const Scenario& scenario, const Testbed
 
 Cluster::Cluster(const Scenario& scenario, const Deployment& deployment,
                  const TestbedOptions& options, PortReservation& ports,
-                 ProcessSupervisor& supervisor, Replay& replay)
+                 ProcessSupervisor& supervisor, Replay* replay)
     : scenario_(scenario),
       deployment_(deployment),
       supervisor_(supervisor),
@@ -71,7 +72,7 @@ Cluster::Cluster(const Scenario& scenario, const Deployment& deployment,
   for (uint16_t index = 0; index < deployment.controllers.size(); ++index) {
     add_server(ProcessRole::kController, index, deployment.controllers[index]);
   }
-  if (options.worker_index == 0) add_node(kFeedProcess, options, ports);
+  if (options.runs_feed()) add_node(kFeedProcess, options, ports);
   for (const RouterId router : list_local_routers(scenario, options)) {
     add_node({ProcessRole::kRouter, router}, options, ports);
   }
@@ -84,14 +85,14 @@ Cluster::~Cluster() {
 }
 
 void Cluster::add_node(ProcessId process, const TestbedOptions& options, PortReservation& ports) {
-  const fs::path output_directory = options.output_directory;
+  const fs::path directory = options.data_directory;
   const std::string file_name = get_file_name(deployment_, process);
   Node& node = nodes_[process];
   node.name = scenario_.format_process(process);
-  node.command.working_directory = output_directory / kNodeDirectoryName / file_name;
-  node.command.log_path = output_directory / kLogDirectoryName / (file_name + ".log");
+  node.command.working_directory = directory / kNodeDirectoryName / file_name;
+  node.command.log_path = directory / kLogDirectoryName / (file_name + ".log");
   fs::create_directories(node.command.working_directory);
-  fs::create_directories(output_directory / kLogDirectoryName);
+  fs::create_directories(directory / kLogDirectoryName);
   std::ofstream(get_partition_flag_path(node)) << '0';
 
   const bool is_router = process.role == ProcessRole::kRouter;
@@ -100,7 +101,7 @@ void Cluster::add_node(ProcessId process, const TestbedOptions& options, PortRes
   }
   std::vector<std::string>& arguments = node.command.arguments;
   arguments = make_arguments(process, node);
-  if (is_router) arguments.push_back("--event-log=" + (output_directory / kEventLogName).string());
+  if (is_router) arguments.push_back("--event-log=" + (directory / kEventLogName).string());
   for (const std::string& argument : options.node_arguments[static_cast<size_t>(process.role)]) {
     arguments.push_back(argument);
   }
@@ -147,7 +148,7 @@ void Cluster::start_nodes() {
 void Cluster::start_node(ProcessId process, Node& node) {
   if (process == kFeedProcess) node.command.input_descriptor = feed_driver_.open_pipe();
   if (process.role == ProcessRole::kRouter) {
-    node.command.input_descriptor = replay_.get_ring_descriptor(process.index);
+    node.command.input_descriptor = replay_->get_ring_descriptor(process.index);
   }
   node.process_id = supervisor_.start_process(node.command);
   apply_fault_state(process, node);
@@ -161,7 +162,7 @@ void Cluster::apply_fault_state(ProcessId process, const Node& node) {
                          (is_partitioned && process.role == ProcessRole::kEtcd);
   if (node.process_id != 0) kill(node.process_id, is_paused ? SIGSTOP : SIGCONT);
   if (process.role == ProcessRole::kRouter) {
-    replay_.set_router_running(process.index, node.process_id != 0 && !is_paused);
+    replay_->set_router_running(process.index, node.process_id != 0 && !is_paused);
   }
 }
 

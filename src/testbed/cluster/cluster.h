@@ -32,9 +32,10 @@ class Cluster {
     std::string get_data_directory() const { return command.working_directory + "/data"; }
   };
 
-  // Creates the nodes' directories. All references must outlive the cluster.
+  // Creates the nodes' directories. All references must outlive the cluster. `replay` may be null
+  // if this host has no routers.
   Cluster(const Scenario& scenario, const Deployment& deployment, const TestbedOptions& options,
-          PortReservation& ports, ProcessSupervisor& supervisor, Replay& replay);
+          PortReservation& ports, ProcessSupervisor& supervisor, Replay* replay);
   // Kills the routers, so that they write no more files.
   ~Cluster();
 
@@ -60,7 +61,7 @@ class Cluster {
   const Scenario& scenario_;
   const Deployment& deployment_;
   ProcessSupervisor& supervisor_;
-  Replay& replay_;
+  Replay* replay_;
   MemoryDirectory memory_directory_;
   FeedDriver feed_driver_;
   std::map<ProcessId, Node> nodes_;

@@ -1,6 +1,7 @@
 #include "testbed/cluster/fault_injector.h"
 
 #include "common/base/log.h"
+#include "testbed/cluster/run_directory.h"
 #include "testbed/oracle/observations.h"
 
 namespace flowstitch::testbed {
@@ -18,6 +19,7 @@ void FaultInjector::apply_due_faults(int64_t time_us, uint16_t leader_index) {
   for (; next_index_ < scenario_.faults.size(); ++next_index_) {
     Scenario::Fault fault = scenario_.faults[next_index_];
     if (fault.span.begin_us > time_us) break;
+    if (has_external_partitions_ && is_site_partition(scenario_, fault)) continue;
     if (fault.process == kLeaderProcess) fault.process.index = leader_index;
     cluster_.begin_fault(fault.process, fault.kind);
     log_change(fault, "begins");

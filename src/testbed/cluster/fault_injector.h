@@ -9,8 +9,8 @@ namespace flowstitch::testbed {
 // Begins and ends the faults of a scenario at their times.
 class FaultInjector {
  public:
-  FaultInjector(const Scenario& scenario, Cluster& cluster)
-      : scenario_(scenario), cluster_(cluster) {}
+  FaultInjector(const Scenario& scenario, Cluster& cluster, bool has_external_partitions)
+      : scenario_(scenario), cluster_(cluster), has_external_partitions_(has_external_partitions) {}
 
   // Applies what is due at scenario time `time_us`.
   void apply_due_faults(int64_t time_us, uint16_t leader_index);
@@ -22,6 +22,7 @@ class FaultInjector {
  private:
   const Scenario& scenario_;
   Cluster& cluster_;
+  bool has_external_partitions_;
   size_t next_index_ = 0;
   std::multimap<int64_t, Scenario::Fault> active_faults_;  // By end time.
   int64_t max_lag_us_ = 0;

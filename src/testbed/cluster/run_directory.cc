@@ -18,17 +18,8 @@ constexpr size_t kControllerCount = 3;
 
 Deployment create_loopback_deployment(const Scenario& scenario, const TestbedOptions& options,
                                       PortReservation& ports) {
-  Deployment deployment{fs::path(options.output_directory) / kDeploymentDirectoryName};
-  deployment.timing = scenario.get_timing();
-  deployment.shard_seed = scenario.seed & INT64_MAX;
-  for (size_t router = 0; router < scenario.topology.get_router_count(); ++router) {
-    deployment.routers.push_back({scenario.topology.router_names[router],
-                                  scenario.record_budgets[router], /*is_edge=*/false});
-  }
-  for (const Demand& demand : scenario.demands) {
-    deployment.routers[demand.source].is_edge = true;
-    deployment.routers[demand.target].is_edge = true;
-  }
+  Deployment deployment = make_router_deployment(
+      scenario, fs::path(options.output_directory) / kDeploymentDirectoryName);
   for (size_t index = 0; index < options.shard_count * kReplicaCount; ++index) {
     deployment.collectors.push_back({ports.reserve_address(), ports.reserve_address()});
   }
@@ -58,6 +49,21 @@ void check_process_exists(const Scenario& scenario, const Deployment& deployment
 
 }  // namespace
 
+Deployment make_router_deployment(const Scenario& scenario, const std::string& directory) {
+  Deployment deployment{directory};
+  deployment.timing = scenario.get_timing();
+  deployment.shard_seed = scenario.seed & INT64_MAX;
+  for (size_t router = 0; router < scenario.topology.get_router_count(); ++router) {
+    deployment.routers.push_back({scenario.topology.router_names[router],
+                                  scenario.record_budgets[router], /*is_edge=*/false});
+  }
+  for (const Demand& demand : scenario.demands) {
+    deployment.routers[demand.source].is_edge = true;
+    deployment.routers[demand.target].is_edge = true;
+  }
+  return deployment;
+}
+
 FileDescriptor acquire_output_directory(const std::string& path) {
   const fs::path directory = path;
   std::error_code error;
@@ -66,9 +72,10 @@ FileDescriptor acquire_output_directory(const std::string& path) {
   std::optional<FileDescriptor> lock = try_lock_directory(path);
   if (!lock) throw InputError("another testbed is running in {}", path);
   const bool has_earlier_run = fs::exists(directory / kClusterFileName);
-  for (const char* name : {kDeploymentDirectoryName, kNodeDirectoryName, kLogDirectoryName,
-                           kEventLogName, kSummaryFileName, "truth.jsonl", "saved.jsonl",
-                           "records.jsonl", "versions.jsonl", "flows.jsonl", "reports.jsonl"}) {
+  for (const char* name :
+       {kDeploymentDirectoryName, kNodeDirectoryName, kLogDirectoryName, kEventLogName,
+        kSummaryFileName, kHostResultFileName, kLogTailsFileName, "truth.jsonl", "saved.jsonl",
+        "records.jsonl", "versions.jsonl", "flows.jsonl", "reports.jsonl"}) {
     if (!has_earlier_run && fs::exists(directory / name)) {
       throw InputError("{}/{} exists and is not from a testbed run; use another --output", path,
                        name);
@@ -91,13 +98,52 @@ Deployment prepare_deployment(const Scenario& scenario, const TestbedOptions& op
     throw InputError("{} and the scenario differ in their routers, budgets or epoch length",
                      options.config_path);
   }
+  check_named_processes(scenario, deployment);
+  return deployment;
+}
+
+void check_named_processes(const Scenario& scenario, const Deployment& deployment) {
   for (const Scenario::Fault& fault : scenario.faults) {
     check_process_exists(scenario, deployment, fault.process);
   }
   for (const auto& entry : scenario.clock_offsets_us) {
     check_process_exists(scenario, deployment, entry.first);
   }
-  return deployment;
+}
+
+Scenario load_run_scenario(const TestbedOptions& options) {
+  Scenario scenario = load_scenario(options.scenario_path);
+  if (scenario.site_faults.empty()) return scenario;
+  size_t collector_count = options.shard_count * kReplicaCount;
+  size_t controller_count = kControllerCount;
+  if (!options.config_path.empty()) {
+    const Deployment deployment = load_deployment(options.config_path);
+    collector_count = deployment.collectors.size();
+    controller_count = deployment.controllers.size();
+  }
+  for (const Scenario::SiteFault& fault : scenario.site_faults) {
+    for (const auto& [role, count] : {std::pair(ProcessRole::kCollector, collector_count),
+                                      {ProcessRole::kController, controller_count},
+                                      {ProcessRole::kEtcd, controller_count}}) {
+      for (uint16_t index = fault.site_index; index < count; index += kReplicaCount) {
+        scenario.faults.push_back({fault.span, fault.kind, {role, index}});
+      }
+    }
+  }
+  std::ranges::stable_sort(scenario.faults, {},
+                           [](const auto& fault) { return fault.span.begin_us; });
+  return scenario;
+}
+
+bool is_site_partition(const Scenario& scenario, const Scenario::Fault& fault) {
+  const ProcessRole role = fault.process.role;
+  if (role == ProcessRole::kRouter || role == ProcessRole::kFeed) return false;
+  return std::ranges::any_of(scenario.site_faults, [&](const Scenario::SiteFault& site_fault) {
+    return site_fault.kind == FaultKind::kPartition && fault.kind == site_fault.kind &&
+           fault.span.begin_us == site_fault.span.begin_us &&
+           fault.span.end_us == site_fault.span.end_us && fault.process != kLeaderProcess &&
+           fault.process.index % kReplicaCount == site_fault.site_index;
+  });
 }
 
 }  // namespace flowstitch::testbed

@@ -5,6 +5,7 @@
 #include <nlohmann/json.hpp>
 
 #include "common/formats/text_table.h"
+#include "testbed/cluster/phase_usage.h"
 
 namespace flowstitch::testbed {
 namespace {
@@ -46,7 +47,7 @@ std::string format_json(const OrderedJson& document) {
 double compute_record_share(const std::set<RouterId>& routers, const EpochVerdict& verdict) {
   double record_count = 0;
   for (const RouterId router : routers) record_count += verdict.record_counts[router];
-  return compute_share(record_count, verdict.true_flow_count);
+  return compute_share(record_count, verdict.true_flow_count * verdict.sample_divisor);
 }
 
 OrderedJson describe_verdict(const Scenario& scenario, const EpochVerdict& verdict) {
@@ -61,6 +62,9 @@ OrderedJson describe_verdict(const Scenario& scenario, const EpochVerdict& verdi
   }
   return {{"true_flow_count", verdict.true_flow_count},
           {"missing_flow_count", verdict.missing_flow_count},
+          {"flood_flow_count", verdict.flood_flow_count},
+          {"missing_flood_flow_count", verdict.missing_flood_flow_count},
+          {"path_checked_flow_count", verdict.path_checked_flow_count},
           {"ingress_only_flow_count", verdict.ingress_only_flow_count},
           {"merged_flow_count", verdict.merged_flow_count},
           {"record_count", verdict.record_count},
@@ -155,6 +159,8 @@ OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, 
         compute_share(verdict.down_router_flow_count, verdict.true_flow_count);
     epoch["down_router_record_share"] = compute_record_share(down_routers, verdict);
   }
+  epoch["timeline"] = describe_timeline(scenario, summary.hosts, index,
+                                        summary.observations.epochs[index].timeline);
   if (!summary.offline_results.empty()) {
     const bool is_checked = !summary.verdict.epochs.empty();
     epoch.update(describe_references(summary.offline_results[index],
@@ -190,6 +196,43 @@ OrderedJson describe_reactions(const Scenario& scenario, const Observations& obs
     });
   }
   return reactions;
+}
+
+// Adds the other hosts' nearest samples to each sample of the first host.
+std::vector<ResourceSample> combine_resource_samples(std::span<const HostResult> hosts) {
+  std::vector<ResourceSample> totals = hosts.front().resource_samples;
+  for (const HostResult& host : hosts.subspan(1)) {
+    if (host.resource_samples.empty()) continue;
+    for (ResourceSample& total : totals) {
+      const auto nearest = std::ranges::min_element(
+          host.resource_samples, {},
+          [&](const ResourceSample& sample) { return std::abs(sample.time_us - total.time_us); });
+      for (const auto& [role, usage] : nearest->roles) {
+        RoleUsage& sum = total.roles[role];
+        sum = {sum.cpu_seconds + usage.cpu_seconds,
+               sum.total_resident_bytes + usage.total_resident_bytes,
+               std::max(sum.max_resident_bytes, usage.max_resident_bytes),
+               std::max(sum.max_anonymous_bytes, usage.max_anonymous_bytes)};
+      }
+    }
+  }
+  return totals;
+}
+
+OrderedJson describe_host(const HostResult& host) {
+  OrderedJson cpu_seconds = OrderedJson::object();
+  if (!host.resource_samples.empty()) {
+    for (const auto& [role, usage] : host.resource_samples.back().roles) {
+      cpu_seconds[role] = usage.cpu_seconds;
+    }
+  }
+  return {{"host", host.host},
+          {"process_count", host.node_roles.size()},
+          {"startup_seconds", convert_to_seconds(host.startup_us)},
+          {"verdict_delay_seconds", convert_to_seconds(host.verdict_delay_us)},
+          {"max_replay_lag_seconds", convert_to_seconds(host.max_replay_lag_us)},
+          {"packet_count", host.packet_count},
+          {"cpu_seconds", cpu_seconds}};
 }
 
 OrderedJson describe_resources(const std::vector<ResourceSample>& samples) {
@@ -252,19 +295,29 @@ std::string format_summary_json(const Scenario& scenario, const RunSummary& summ
     document["merge_loss_byte_share"] = summary.verdict.merge_loss_byte_share;
     document["sample_divisor"] = summary.verdict.epochs[0].sample_divisor;
   }
-  document["max_replay_lag_seconds"] = convert_to_seconds(summary.max_replay_lag_us);
-  document["max_fault_lag_seconds"] = convert_to_seconds(summary.max_fault_lag_us);
-  document["packet_count"] = summary.packet_count;
+  const auto find_max_seconds = [&](int64_t HostResult::*duration_us) {
+    return convert_to_seconds((*std::ranges::max_element(summary.hosts, {}, duration_us)).*
+                              duration_us);
+  };
+  document["max_replay_lag_seconds"] = find_max_seconds(&HostResult::max_replay_lag_us);
+  document["max_fault_lag_seconds"] = find_max_seconds(&HostResult::max_fault_lag_us);
+  document["max_startup_seconds"] = find_max_seconds(&HostResult::startup_us);
+  document["verdict_delay_seconds"] = find_max_seconds(&HostResult::verdict_delay_us);
+  uint64_t packet_count = 0;
+  for (const HostResult& host : summary.hosts) packet_count += host.packet_count;
+  document["packet_count"] = packet_count;
   for (size_t index = 0; index < scenario.epoch_count; ++index) {
     document["epochs"].push_back(describe_epoch(scenario, summary, index));
   }
   for (const auto& [number, version] : summary.observations.versions) {
     document["versions"].push_back({{"version", number},
                                     {"at", convert_to_seconds(version.send_us)},
-                                    {"cause", version.cause}});
+                                    {"cause", version.cause},
+                                    {"timeline", OrderedJson::parse(version.timeline_json)}});
   }
   document["reactions"] = describe_reactions(scenario, summary.observations);
-  document["resources"] = describe_resources(summary.resource_samples);
+  document["resources"] = describe_resources(combine_resource_samples(summary.hosts));
+  for (const HostResult& host : summary.hosts) document["hosts"].push_back(describe_host(host));
   return format_json(document);
 }
 
@@ -282,8 +335,9 @@ std::string format_summary_table(const Scenario& scenario, const RunSummary& sum
                         format_flow_count(epoch.ingress_only_flow_count, true_count),
                         format_delay(delays.complete_report), format_delay(delays.query));
   }
-  text += fmt::format("\nMissing: {:.4f}% of the worst epoch's flows, {:.4f}% of all bytes\n",
-                      verdict.worst_missing_flow_share * 100, verdict.missing_byte_share * 100);
+  if (!verdict.epochs.empty())
+    text += fmt::format("\nMissing: {:.4f}% of the worst epoch's flows, {:.4f}% of all bytes\n",
+                        verdict.worst_missing_flow_share * 100, verdict.missing_byte_share * 100);
   for (const std::string& violation : verdict.violations) text += "Violation: " + violation + '\n';
   return verdict.violations.empty() ? text + "All five promises held.\n" : text;
 }

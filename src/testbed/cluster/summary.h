@@ -1,9 +1,8 @@
 // The descriptions of a run: cluster.json, summary.json and the table on standard output.
 #pragma once
 
-#include "testbed/cluster/resource_monitor.h"
+#include "testbed/cluster/host_result.h"
 #include "testbed/oracle/offline_plan.h"
-#include "testbed/oracle/oracle.h"
 
 namespace flowstitch::testbed {
 
@@ -12,10 +11,7 @@ struct RunSummary {
   Observations observations;
   RunVerdict verdict;                          // Has no epochs if the check was skipped.
   std::vector<OfflineResult> offline_results;  // By epoch index; may be empty.
-  std::vector<ResourceSample> resource_samples;
-  uint64_t packet_count = 0;
-  int64_t max_replay_lag_us = 0;
-  int64_t max_fault_lag_us = 0;
+  std::vector<HostResult> hosts;               // Their observations have been moved.
 };
 
 std::string format_cluster_json(const Deployment& deployment, const Cluster& cluster,

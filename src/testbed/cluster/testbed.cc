@@ -7,13 +7,12 @@
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/base/log.h"
-#include "common/base/parallel.h"
+#include "testbed/cluster/collection.h"
 #include "testbed/cluster/fault_injector.h"
 #include "testbed/cluster/run_directory.h"
-#include "testbed/cluster/summary.h"
 #include "testbed/oracle/api_monitor.h"
+#include "testbed/oracle/cluster_reader.h"
 #include "testbed/oracle/dump.h"
-#include "testbed/oracle/offline_plan.h"
 #include "testbed/oracle/router_event_log.h"
 
 namespace flowstitch::testbed {
@@ -22,12 +21,9 @@ namespace {
 constexpr int64_t kTickUs = 20 * kMillisecondUs;
 constexpr int64_t kStartupTimeoutUs = 180 * kSecondUs;
 constexpr int64_t kStallTimeoutUs = 120 * kSecondUs;
-constexpr int64_t kReadTimeoutUs = 120 * kSecondUs;
-constexpr int64_t kReadRetryIntervalUs = 500 * kMillisecondUs;
 constexpr int64_t kRecoveryUs = 2 * kSecondUs;  // For a node to upload its spool after a fault.
 constexpr int64_t kMaxProgressIntervalUs = 10 * kSecondUs;
 constexpr int64_t kSamplesPerEpoch = 12;
-constexpr int kOfflineNiceIncrement = 15;  // Other runs on this host may still be replaying.
 constexpr int kMaxCheckAttemptCount = 3;
 
 // The phases of one run, which are called in the order of their declaration.
@@ -35,27 +31,42 @@ class TestbedRun {
  public:
   explicit TestbedRun(const TestbedOptions& options)
       : options_(options),
-        truth_(load_scenario(options.scenario_path)),
+        truth_(load_run_scenario(options)),
         scenario_(truth_.get_scenario()),
+        oracle_options_(make_oracle_options(scenario_, options)),
         directory_lock_(acquire_output_directory(options.output_directory)),
+        data_directory_lock_(options.data_directory == options.output_directory
+                                 ? FileDescriptor()
+                                 : acquire_output_directory(options.data_directory)),
         deployment_(prepare_deployment(scenario_, options, ports_)),
-        event_log_(get_output_path(kEventLogName), deployment_),
-        replay_(truth_, list_local_routers(scenario_, options), options.replay_thread_count),
-        cluster_(scenario_, deployment_, options, ports_, supervisor_, replay_),
-        fault_injector_(scenario_, cluster_) {}
+        event_log_(get_data_path(kEventLogName), deployment_),
+        routers_(list_local_routers(scenario_, options)),
+        replay_(routers_.empty()
+                    ? nullptr
+                    : std::make_unique<Replay>(truth_, routers_, options.replay_thread_count)),
+        cluster_(scenario_, deployment_, options, ports_, supervisor_, replay_.get()),
+        fault_injector_(scenario_, cluster_, options.has_external_partitions),
+        usage_monitor_(scenario_),
+        result_{.run_id = options.assignment ? options.assignment->run_id : "",
+                .host = options.host} {
+    for (const auto& [process, node] : cluster_.get_nodes()) {
+      result_.node_roles[std::filesystem::path(node.command.working_directory).filename()] =
+          process.role;
+    }
+  }
 
   // Requests in progress fail at once without the processes, so the threads end promptly.
   ~TestbedRun() { supervisor_.kill_all_processes(); }
 
   void start_cluster() {
-    const size_t router_count = list_local_routers(scenario_, options_).size();
+    const size_t router_count = routers_.size();
     log_info("starting {} processes; logs are in {}", cluster_.get_nodes().size(),
-             get_output_path(kLogDirectoryName));
+             get_data_path(kLogDirectoryName));
     cluster_.start_nodes();
     const int64_t deadline_us =
         read_clock_us() + kStartupTimeoutUs + scenario_.assignment_delay.max_us;
     supervise_until([&] {
-      if (!failures_.empty()) throw Error("{}", failures_.front());
+      if (!result_.failures.empty()) throw Error("{}", result_.failures.front());
       const size_t recording_count = event_log_.count_recording_routers();
       if (read_clock_us() > deadline_us) {
         throw Error("startup timed out: {} of {} routers record", recording_count, router_count);
@@ -63,22 +74,25 @@ class TestbedRun {
       if (is_progress_due()) log_info("{} of {} routers record", recording_count, router_count);
       return recording_count == router_count;
     });
+    result_.startup_us = read_clock_us() - process_start_us_;
   }
 
   void replay_traffic() {
-    summary_.start_us = select_start_us();
-    replay_.start_traffic(summary_.start_us);
-    // The polling of a thousand workers would overload the collectors.
-    const bool observes_reports = options_.worker_index == 0 || !options_.skips_check;
-    monitor_.emplace(scenario_, deployment_, summary_.start_us, options_.writes_dump,
-                     observes_reports);
+    result_.start_us = select_start_us();
+    if (replay_) replay_->start_traffic(result_.start_us);
+    const bool has_controller = result_.has_role(ProcessRole::kController);
+    monitor_.emplace(scenario_, deployment_, result_.start_us,
+                     ApiMonitor::Options{options_.writes_dump, is_observer(), has_controller,
+                                         oracle_options_.egress_count});
     write_cluster_file();
     log_info("all routers record; traffic starts in {:.1f} s", convert_to_seconds(-get_time_us()));
+    if (!replay_)
+      return supervise_until([&] { return get_time_us() >= scenario_.get_duration_us(); });
     int64_t progress_us = 0;
     int64_t advanced_us = 0;
     supervise_until([&] {
-      if (replay_.get_progress_us() > progress_us) {
-        progress_us = replay_.get_progress_us();
+      if (replay_->get_progress_us() > progress_us) {
+        progress_us = replay_->get_progress_us();
         advanced_us = get_time_us();
       } else if (get_time_us() > advanced_us + kStallTimeoutUs) {
         throw Error("the replay has stalled: a router does not read its packets");
@@ -87,60 +101,102 @@ class TestbedRun {
       if (progress_us > 0 && is_progress_due()) {
         log_info("{:.1f} s: epoch {}/{}, {} packets sent, replay lag {:.2f} s",
                  convert_to_seconds(progress_us), progress_us / scenario_.epoch_us + 1,
-                 scenario_.epoch_count, replay_.get_packet_count(),
+                 scenario_.epoch_count, replay_->get_packet_count(),
                  convert_to_seconds(std::max<int64_t>(get_time_us() - progress_us, 0)));
       }
       return false;
     });
   }
 
-  void collect_observations() {
-    const int64_t earliest_us = std::max(get_time_us(), fault_injector_.get_end_us() + kRecoveryUs);
+  void wait_for_last_close() {
+    int64_t earliest_us = std::max(get_time_us(), fault_injector_.get_end_us() + kRecoveryUs);
+    report_deadline_us_ =
+        std::max(earliest_us + kReportDeadlineUs,
+                 compute_report_deadline_us(scenario_, scenario_.epoch_count - 1));
+    // No host knows when the others have closed the last epoch, which its reads would delay.
+    if (options_.assignment) {
+      earliest_us = std::max(earliest_us, scenario_.get_duration_us() +
+                                              std::min(scenario_.epoch_us, kReportDeadlineUs));
+    }
     supervise_until([&] {
-      return get_time_us() > earliest_us + (monitor_->is_settled() ? 0 : kReportDeadlineUs);
+      return get_time_us() > (monitor_->is_settled() ? earliest_us : report_deadline_us_);
     });
     resource_monitor_.take_sample(cluster_, get_time_us());
-    summary_.resource_samples = resource_monitor_.get_samples();
-    summary_.packet_count = replay_.get_packet_count();
-    summary_.max_replay_lag_us = replay_.get_max_lag_us();
-    summary_.max_fault_lag_us = fault_injector_.get_max_lag_us();
-    log_info("the replay has ended; reading the results");
-    supervise_task([&] {
-      summary_.observations.epochs = monitor_->collect_epochs(truth_.get_routes());
-      summary_.observations.versions =
-          connect_collector(0)->read_versions(launch_us_ - scenario_.epoch_us, summary_.start_us);
-    });
+    result_.resource_samples = resource_monitor_.get_samples();
+    if (replay_) {
+      result_.packet_count = replay_->get_packet_count();
+      result_.max_replay_lag_us = replay_->get_max_lag_us();
+    }
+    result_.max_fault_lag_us = fault_injector_.get_max_lag_us();
   }
 
-  void check_results() {
-    supervise_task([&] {
-      if (!options_.skips_check) check_stable_rows();
-      if (options_.computes_offline_coverage) compute_offline_results();
-    });
-    std::ranges::copy(failures_, std::back_inserter(summary_.verdict.violations));
-    std::ranges::copy(monitor_->get_failures(), std::back_inserter(summary_.verdict.violations));
+  void read_results() {
+    log_info("the replay has ended; reading the results");
+    try {
+      supervise_task([&] { read_and_check_results(); });
+    } catch (const Error& error) {
+      // Other hosts still need this one's nodes and measurements.
+      if (!options_.assignment) throw;
+      log_error("{}", error.what());
+      result_.failures.emplace_back(error.what());
+    }
+    std::ranges::copy(monitor_->get_failures(), std::back_inserter(result_.failures));
+    result_.usage_intervals = usage_monitor_.get_intervals();
+    result_.verdict_delay_us = get_time_us() - scenario_.get_duration_us();
+    is_measuring_ = false;
+  }
+
+  // For a host of a prepared run.
+  void publish_host_result() {
+    if (!is_observer()) {
+      result_.observations.epochs.clear();
+      result_.observations.versions.clear();
+    }
+    write_log_tails();
+    write_cluster_file();
+    supervisor_.set_interrupt_status(0);
+    save_host_result(get_output_path(kHostResultFileName), result_);
+    log_info("wrote {}; the nodes keep running until this process is stopped",
+             get_output_path(kHostResultFileName));
+    supervise_until([] { return false; });
   }
 
   void publish_summary() {
-    const size_t violation_count = summary_.verdict.violations.size();
+    RunSummary summary;
+    std::vector<HostResult> hosts;
+    hosts.push_back(std::exchange(result_, {.start_us = result_.start_us}));
+    supervise_task([&] {
+      summary = summarize_run(truth_, options_, std::move(hosts), !options_.skips_check);
+    });
+    std::ranges::copy(result_.failures, std::back_inserter(summary.verdict.violations));
+    const size_t violation_count = summary.verdict.violations.size();
     supervisor_.set_interrupt_status(violation_count == 0 ? 0 : 1);
-    if (!options_.skips_check) fmt::print("{}", format_summary_table(scenario_, summary_));
+    if (!options_.skips_check) fmt::print("{}", format_summary_table(scenario_, summary));
     if (options_.keeps_running) print_access_instructions();
     fflush(stdout);
     write_cluster_file();
-    write_file(get_output_path(kSummaryFileName), format_summary_json(scenario_, summary_));
+    write_file(get_output_path(kSummaryFileName), format_summary_json(scenario_, summary));
     if (options_.keeps_running) supervise_until([] { return false; });
     if (violation_count > 0) {
       throw Error("{} lists {} violations", get_output_path(kSummaryFileName), violation_count);
     }
   }
 
+  void write_log_tails() const { save_log_tails(get_output_path(kLogTailsFileName), cluster_); }
+
  private:
   std::string get_output_path(std::string_view name) const {
     return std::filesystem::path(options_.output_directory) / name;
   }
-  int64_t get_time_us() const { return read_clock_us() - summary_.start_us; }
-  Epoch get_first_epoch() const { return deployment_.timing.get_epoch(summary_.start_us); }
+  std::string get_data_path(std::string_view name) const {
+    return std::filesystem::path(options_.data_directory) / name;
+  }
+  // The polling of a thousand workers would overload the collectors.
+  bool is_observer() const {
+    return options_.runs_feed() || (!options_.assignment && !options_.skips_check);
+  }
+  int64_t get_time_us() const { return read_clock_us() - result_.start_us; }
+  Epoch get_first_epoch() const { return deployment_.timing.get_epoch(result_.start_us); }
 
   bool is_progress_due() {
     if (read_clock_us() <
@@ -167,13 +223,14 @@ class TestbedRun {
   // Drives the feed, the faults and the resource samples while it waits.
   void supervise_until(const std::function<bool()>& is_done) {
     for (; !is_done(); usleep(kTickUs)) {
-      for (std::string& failure : cluster_.poll_nodes(summary_.start_us)) {
+      for (std::string& failure : cluster_.poll_nodes(result_.start_us)) {
         log_error("{}", failure);
-        failures_.push_back(std::move(failure));
+        result_.failures.push_back(std::move(failure));
       }
       if (!monitor_) continue;
       fault_injector_.apply_due_faults(get_time_us(), monitor_->get_leader_index());
-      if (summary_.resource_samples.empty() && get_time_us() >= next_sample_us_) {
+      if (is_measuring_) usage_monitor_.take_due_sample(cluster_, get_time_us());
+      if (is_measuring_ && result_.resource_samples.empty() && get_time_us() >= next_sample_us_) {
         resource_monitor_.take_sample(cluster_, get_time_us());
         next_sample_us_ += std::max(scenario_.epoch_us / kSamplesPerEpoch, kSecondUs);
       }
@@ -187,86 +244,62 @@ class TestbedRun {
     result.get();
   }
 
-  // Returns a client of a collector that answers for the epoch. Epochs use different collectors.
-  std::unique_ptr<ResultClient> connect_collector(size_t epoch_index) const {
-    const int64_t deadline_us = read_clock_us() + kReadTimeoutUs;
-    for (size_t index = epoch_index;; ++index) {
-      auto client = std::make_unique<ResultClient>(
-          deployment_, index % deployment_.collectors.size(), kReadTimeoutUs);
-      try {
-        client->search_flows(get_first_epoch() + epoch_index);
-        return client;
-      } catch (const UnavailableError&) {
-        // One collector that does not answer takes the whole timeout.
-        const bool has_tried_all = index + 1 >= epoch_index + deployment_.collectors.size();
-        if (has_tried_all && read_clock_us() > deadline_us) throw;
-        usleep(kReadRetryIntervalUs);
-      }
-    }
-  }
-
-  std::vector<std::string> read_row_revisions() const {
-    std::vector<std::string> revisions;
-    for (size_t index = 0; index < scenario_.epoch_count; ++index) {
-      revisions.push_back(connect_collector(index)->read_row_revision(get_first_epoch() + index));
-    }
-    return revisions;
+  void read_and_check_results() {
+    const HostAssignment assignment =
+        options_.assignment.value_or(HostAssignment{.part_count = options_.skips_check ? 0U : 1U});
+    Observations& observations = result_.observations;
+    // The acknowledgements are taken first, because each must precede the rows that are read.
+    observations.saved_record_counts =
+        event_log_.list_saved_batches(get_first_epoch(), scenario_.epoch_count);
+    const ClusterReader reader(scenario_, deployment_, result_.start_us, assignment.part_index);
+    observations.epochs = monitor_->collect_epochs(truth_.get_routes());
+    if (!is_observer() && assignment.part_count == 0) return;
+    if (!is_observer()) observations.epochs = reader.wait_for_reports(report_deadline_us_);
+    observations.versions = reader.read_versions(launch_us_ - scenario_.epoch_us);
+    if (!options_.skips_check) check_stable_rows(reader, assignment);
+    if (is_observer()) reader.read_timelines(observations.epochs);
   }
 
   // Flows and records are separate requests, which agree only if no batch arrives between them.
-  void check_stable_rows() {
-    const EpochRowReader read_rows = [&](size_t index, RowKind kind, const FlowRowHandler& handle) {
-      connect_collector(index)->read_rows(get_first_epoch() + index, kind, handle);
-    };
-    OracleOptions oracle_options = {.allows_overlap = get_planner_options().allow_overlap,
-                                    .computes_table_space = options_.computes_offline_coverage};
-    EpochRowReader read_sample = read_rows;
-    if (options_.sample_divisor > 1 && scenario_.capture_path.empty()) {
-      oracle_options.sample_divisor = options_.sample_divisor;
-      oracle_options.count_records = [&](size_t index) {
-        return connect_collector(index)->count_records(get_first_epoch() + index);
-      };
-      read_sample = [&](size_t index, RowKind kind, const FlowRowHandler& handle) {
-        const std::string ports =
-            fmt::format("{}-{}", kFirstClientPort, oracle_options.get_last_sampled_port());
-        connect_collector(index)->read_rows(get_first_epoch() + index, kind, handle,
-                                            {{"port", ports}});
-      };
-    }
-    Observations& observations = summary_.observations;
-    for (int attempt = 0; attempt < kMaxCheckAttemptCount; ++attempt) {
+  void check_stable_rows(const ClusterReader& reader, const HostAssignment& assignment) {
+    Observations& observations = result_.observations;
+    for (int attempt = 1;; ++attempt) {
       observations.saved_record_counts =
           event_log_.list_saved_batches(get_first_epoch(), scenario_.epoch_count);
-      const std::vector<std::string> revisions = read_row_revisions();
-      summary_.verdict = check_run(truth_, observations, read_sample, oracle_options);
-      if (options_.writes_dump) {
-        write_dump(options_.output_directory, truth_, summary_.start_us, observations, read_rows);
+      try {
+        const std::vector<std::string> revisions = reader.read_row_revisions();
+        check_rows(reader, assignment);
+        if (revisions != reader.read_row_revisions()) {
+          throw UnavailableError("the stored rows changed during the check");
+        }
+        result_.row_revisions = revisions;
+        return;
+      } catch (const UnavailableError& error) {
+        result_.part.reset();
+        if (attempt == kMaxCheckAttemptCount) throw;
+        log_warning("{}; checking again", error.what());
       }
-      if (revisions == read_row_revisions()) return;
-      log_warning("the stored rows changed during the check; checking again");
     }
-    throw Error("the stored rows changed during each of {} checks", kMaxCheckAttemptCount);
   }
 
-  controller::PlannerOptions get_planner_options() const {
-    return parse_planner_options(
-        options_.node_arguments[static_cast<size_t>(ProcessRole::kController)]);
-  }
-
-  void compute_offline_results() {
-    log_info("computing the offline plans");
-    summary_.offline_results.resize(scenario_.epoch_count);
-    run_tasks(scenario_.epoch_count,
-              {get_usable_core_count(scenario_.epoch_count), kOfflineNiceIncrement},
-              [&](size_t index, size_t /*thread_index*/) {
-                summary_.offline_results[index] =
-                    compute_offline_result(truth_, index, get_planner_options());
-              });
+  void check_rows(const ClusterReader& reader, const HostAssignment& assignment) {
+    Observations& observations = result_.observations;
+    if (is_observer() && oracle_options_.sample_divisor > 1) {
+      reader.read_record_counts(observations.epochs);
+    }
+    if (assignment.part_count == 0) return;
+    const FlowSample part =
+        select_sample_part(oracle_options_, assignment.part_index, assignment.part_count);
+    const EpochRowReader read_rows = std::bind_front(&ClusterReader::read_rows, &reader, part);
+    result_.part = check_part(truth_, observations, read_rows, oracle_options_, part);
+    if (options_.writes_dump) {
+      write_dump(options_.output_directory, truth_, result_.start_us, observations, read_rows);
+    }
   }
 
   void write_cluster_file() const {
     write_file(get_output_path(kClusterFileName),
-               format_cluster_json(deployment_, cluster_, summary_.start_us));
+               format_cluster_json(deployment_, cluster_, result_.start_us));
   }
 
   void print_access_instructions() const {
@@ -282,20 +315,26 @@ class TestbedRun {
   }
 
   const TestbedOptions& options_;
+  const int64_t process_start_us_ = read_clock_us();
   ProcessSupervisor supervisor_;
   GroundTruth truth_;
   const Scenario& scenario_;
+  const OracleOptions oracle_options_;
   FileDescriptor directory_lock_;
+  FileDescriptor data_directory_lock_;
   PortReservation ports_;
   Deployment deployment_;
   RouterEventLog event_log_;
-  Replay replay_;
+  const std::vector<RouterId> routers_;
+  std::unique_ptr<Replay> replay_;  // Null without routers.
   Cluster cluster_;
   FaultInjector fault_injector_;
   ResourceMonitor resource_monitor_;
+  UsageMonitor usage_monitor_;
+  bool is_measuring_ = true;
   std::optional<ApiMonitor> monitor_;
-  RunSummary summary_;
-  std::vector<std::string> failures_;  // Of processes.
+  HostResult result_;
+  int64_t report_deadline_us_ = 0;
   const int64_t launch_us_ = read_clock_us();
   int64_t last_progress_us_ = launch_us_;
   int64_t next_sample_us_ = 0;
@@ -307,13 +346,21 @@ void run_testbed(TestbedOptions options) {
   if (options.worker_index >= options.worker_count) {
     throw InputError("--worker-index must be below --worker-count ({})", options.worker_count);
   }
-  options.output_directory = std::filesystem::absolute(options.output_directory).lexically_normal();
+  if (options.data_directory.empty()) options.data_directory = options.output_directory;
+  for (std::string* directory : {&options.output_directory, &options.data_directory}) {
+    *directory = (std::filesystem::absolute(*directory) / "").lexically_normal().parent_path();
+  }
   TestbedRun run(options);
-  run.start_cluster();
-  run.replay_traffic();
-  run.collect_observations();
-  run.check_results();
-  run.publish_summary();
+  try {
+    run.start_cluster();
+    run.replay_traffic();
+  } catch (const Error&) {
+    if (options.assignment) run.write_log_tails();
+    throw;
+  }
+  run.wait_for_last_close();
+  run.read_results();
+  options.assignment ? run.publish_host_result() : run.publish_summary();
 }
 
 }  // namespace flowstitch::testbed

@@ -6,6 +6,7 @@
 
 #include "common/base/error.h"
 #include "common/base/log.h"
+#include "common/base/parallel.h"
 
 namespace flowstitch::testbed {
 namespace {
@@ -20,24 +21,28 @@ constexpr int64_t kPollLeadUs = kSecondUs;   // Before an epoch's end or a fault
 constexpr int64_t kAgePerFinalPollInterval = 8;
 constexpr int64_t kPollTimeoutUs = 60 * kSecondUs;
 constexpr uint64_t kMaxFullListingPathCount = 100'000;
+constexpr std::array<size_t, 2> kWorstPathLimits = {1000, 100'000};
 constexpr int64_t kByteCoverageTimeoutUs = 2 * kSecondUs;  // For all epochs together.
 
 }  // namespace
 
 ApiMonitor::ApiMonitor(const Scenario& scenario, const Deployment& deployment, int64_t start_us,
-                       bool keeps_json, bool observes_reports)
+                       Options options)
     : scenario_(scenario),
       deployment_(deployment),
       start_us_(start_us),
-      keeps_json_(keeps_json),
-      observes_reports_(observes_reports),
+      options_(options),
       epochs_(scenario.epoch_count,
               {.views = std::vector<CollectorView>(deployment.collectors.size())}) {
+  for (size_t index = 0; index < epochs_.size(); ++index) {
+    egress_samples_.emplace_back(scenario, options.egress_count, index);
+  }
   // Separate threads keep a slow request or a paused collector from delaying other observations.
   for (size_t index = 0; index < deployment.collectors.size(); ++index) {
     for (const PollStep step : {&ApiMonitor::poll_summary, &ApiMonitor::poll_paths,
                                 &ApiMonitor::poll_query, &ApiMonitor::poll_leader}) {
-      if (!observes_reports && step != &ApiMonitor::poll_leader) continue;
+      const bool is_leader_step = step == &ApiMonitor::poll_leader;
+      if (!(is_leader_step ? options.tracks_leader : options.observes_reports)) continue;
       threads_.emplace_back(std::bind_front(&ApiMonitor::run_poll_loop, this), step, index);
     }
   }
@@ -85,7 +90,7 @@ void ApiMonitor::poll_paths(ResultClient& client, size_t collector_index, size_t
   const std::string revision = epoch.views[collector_index].revision;
   if (revision.empty() || !epoch.listed_revisions.insert(revision).second) return;
   const bool lists_all_paths =
-      keeps_json_ || epoch.observed.reports.back().path_count <= kMaxFullListingPathCount;
+      options_.keeps_json || epoch.observed.reports.back().path_count <= kMaxFullListingPathCount;
   lock.unlock();
   const Listing listing = lists_all_paths ? Listing::kAllPaths : Listing::kIncompletePaths;
   if (try_request([&] { read_report(client, collector_index, epoch_index, listing); })) return;
@@ -116,8 +121,12 @@ void ApiMonitor::poll_leader(ResultClient& client, size_t /*collector_index*/, s
 
 void ApiMonitor::read_report(ResultClient& client, size_t collector_index, size_t epoch_index,
                              Listing listing) {
-  std::optional<ObservedReport> report = client.read_report(
-      deployment_.timing.get_epoch(start_us_) + epoch_index, listing, keeps_json_);
+  const Epoch epoch_number = deployment_.timing.get_epoch(start_us_) + epoch_index;
+  const std::span<const RouterId> egresses = egress_samples_[epoch_index].get_routers();
+  std::optional<ObservedReport> report =
+      listing == Listing::kNone || egresses.empty()
+          ? client.read_report(epoch_number, listing, options_.keeps_json)
+          : client.read_egress_paths(epoch_number, egresses);
   const int64_t age_us = get_time_us() - scenario_.get_epoch_span(epoch_index).end_us;
 
   const std::lock_guard lock(mutex_);
@@ -172,7 +181,7 @@ uint16_t ApiMonitor::get_leader_index() const {
 }
 
 bool ApiMonitor::is_settled() const {
-  if (!observes_reports_) return true;
+  if (!options_.observes_reports) return true;
   const std::lock_guard lock(mutex_);
   for (size_t index = 0; index < epochs_.size(); ++index) {
     const ObservedEpoch& epoch = epochs_[index].observed;
@@ -202,22 +211,30 @@ std::optional<double> ApiMonitor::read_min_steady_coverage(ResultClient& client,
                                                            const RouteTimeline& routes,
                                                            size_t epoch_index) const {
   const TimeSpan span = scenario_.get_epoch_span(epoch_index);
+  const Epoch epoch = deployment_.timing.get_epoch(start_us_) + epoch_index;
   double minimum = 1;
-  const auto report = client.read_report(
-      deployment_.timing.get_epoch(start_us_) + epoch_index, Listing::kIncompletePaths,
-      /*keeps_json=*/false, [&](std::span<const RouterId> path, double coverage) {
-        if (coverage < minimum && routes.is_routed_throughout(span, path)) minimum = coverage;
-      });
-  return report && report->is_history_complete ? std::optional(minimum) : std::nullopt;
+  const auto visit_path = [&](std::span<const RouterId> path, double coverage) {
+    if (coverage < minimum && routes.is_routed_throughout(span, path)) minimum = coverage;
+  };
+  for (const size_t limit : kWorstPathLimits) {
+    const auto report = client.read_worst_paths(epoch, limit, visit_path);
+    if (!report || !report->is_history_complete) return std::nullopt;
+    if (minimum < 1 || report->claims.size() < limit) return minimum;
+  }
+  if (options_.egress_count > 0) return std::nullopt;
+  client.read_report(epoch, Listing::kIncompletePaths, /*keeps_json=*/false, visit_path);
+  return minimum;
 }
 
 std::vector<ObservedEpoch> ApiMonitor::collect_epochs(const RouteTimeline& routes) {
   stop_threads();
-  if (!observes_reports_) return std::vector<ObservedEpoch>(epochs_.size());
+  std::vector<ObservedEpoch> results(epochs_.size());
+  if (!options_.observes_reports) return results;
   const int64_t deadline_us = get_time_us() + kByteCoverageTimeoutUs;
-  std::vector<ObservedEpoch> results;
-  for (size_t index = 0; index < epochs_.size(); ++index) {
-    for (size_t collector = 0; collector < deployment_.collectors.size(); ++collector) {
+  const size_t collector_count = deployment_.collectors.size();
+  run_tasks(epochs_.size(), {collector_count}, [&](size_t index, size_t /*thread_index*/) {
+    for (size_t attempt = 0; attempt < collector_count; ++attempt) {
+      const size_t collector = (index + attempt) % collector_count;
       ResultClient client(deployment_, collector, kPollTimeoutUs);
       const auto read_epoch = [&] {
         wait_for_byte_coverage(client, index, deadline_us);
@@ -227,8 +244,8 @@ std::vector<ObservedEpoch> ApiMonitor::collect_epochs(const RouteTimeline& route
       };
       if (try_request(read_epoch)) break;
     }
-    results.push_back(std::move(epochs_[index].observed));
-  }
+    results[index] = std::move(epochs_[index].observed);
+  });
   return results;
 }
 

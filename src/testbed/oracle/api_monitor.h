@@ -4,6 +4,7 @@
 #include <set>
 #include <thread>
 
+#include "testbed/oracle/egress_sample.h"
 #include "testbed/oracle/result_client.h"
 #include "testbed/traffic/route_timeline.h"
 
@@ -13,10 +14,16 @@ namespace flowstitch::testbed {
 // each epoch can be queried, and the leading controller. Thread-safe.
 class ApiMonitor {
  public:
+  struct Options {
+    bool keeps_json = false;
+    bool observes_reports = true;  // If false, the monitor is always settled.
+    bool tracks_leader = true;
+    size_t egress_count = 0;  // As in OracleOptions.
+  };
+
   // `start_us` is the Unix time of the first epoch. The references must outlive the monitor.
-  // Unless `observes_reports`, it only tracks the leader, and is always settled.
   ApiMonitor(const Scenario& scenario, const Deployment& deployment, int64_t start_us,
-             bool keeps_json, bool observes_reports);
+             Options options);
   ~ApiMonitor() { stop_threads(); }
 
   // Polled only shortly before a fault of the leader.
@@ -26,7 +33,7 @@ class ApiMonitor {
   bool is_settled() const;
 
   // Stops the polling and returns its results. Afterwards the last report of each epoch lists all
-  // paths, if a collector answers.
+  // paths to the checked egress routers, if a collector answers.
   std::vector<ObservedEpoch> collect_epochs(const RouteTimeline& routes);
 
   // Responses that were neither valid nor a declared unavailability.
@@ -66,8 +73,8 @@ class ApiMonitor {
   const Scenario& scenario_;
   const Deployment& deployment_;
   const int64_t start_us_;
-  const bool keeps_json_;
-  bool observes_reports_;
+  const Options options_;
+  std::vector<EgressSample> egress_samples_;  // By epoch index.
 
   mutable std::mutex mutex_;
   std::vector<EpochState> epochs_;

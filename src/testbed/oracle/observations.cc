@@ -2,19 +2,58 @@
 
 #include <algorithm>
 
+#include "common/base/node_id.h"
+
 namespace flowstitch::testbed {
 namespace {
 
 constexpr std::string_view kNoManifestReason = "no_manifest";
 
+bool is_crash(const Scenario::Fault& fault) {
+  return fault.kind == FaultKind::kKill || fault.kind == FaultKind::kWipe;
+}
+
+// The spans in which two replicas of a shard have a fault, ascending by their begin.
+std::vector<TimeSpan> list_quorum_outages(const Scenario& scenario) {
+  std::vector<Scenario::Fault> faults;
+  std::ranges::copy_if(scenario.faults, std::back_inserter(faults), [](const auto& fault) {
+    return fault.process.role == ProcessRole::kCollector;
+  });
+  std::vector<TimeSpan> outages;
+  for (const Scenario::Fault& first : faults) {
+    for (const Scenario::Fault& second : faults) {
+      TimeSpan outage = first.span.intersect(second.span);
+      if (first.process == second.process || outage.get_length_us() <= 0 ||
+          first.process.index / kReplicaCount != second.process.index / kReplicaCount) {
+        continue;
+      }
+      // A replica that has crashed needs both peers.
+      if (is_crash(first)) outage.end_us = std::max(outage.end_us, second.span.end_us);
+      outages.push_back(outage);
+    }
+  }
+  std::ranges::sort(outages, {}, &TimeSpan::begin_us);
+  return outages;
+}
+
 bool has_fault(const Scenario& scenario, ProcessId process, TimeSpan span, bool must_kill) {
   return std::ranges::any_of(scenario.faults, [&](const Scenario::Fault& fault) {
     return fault.process == process && fault.span.intersect(span).get_length_us() >= 0 &&
-           (!must_kill || fault.kind == FaultKind::kKill || fault.kind == FaultKind::kWipe);
+           (!must_kill || is_crash(fault));
   });
 }
 
 }  // namespace
+
+int64_t compute_report_deadline_us(const Scenario& scenario, size_t epoch_index) {
+  const int64_t end_us = scenario.get_epoch_span(epoch_index).end_us;
+  int64_t deadline_us = end_us + kReportDeadlineUs;
+  for (const TimeSpan outage : list_quorum_outages(scenario)) {
+    if (outage.end_us <= end_us || outage.begin_us >= deadline_us) continue;
+    deadline_us = std::max(deadline_us, outage.end_us + outage.get_length_us() + kReportDeadlineUs);
+  }
+  return deadline_us;
+}
 
 bool is_report_complete(const Scenario& scenario, size_t epoch_index,
                         const ObservedReport& report) {

@@ -58,17 +58,31 @@ struct ObservedReport {
 
 using PathVisitor = std::function<void(std::span<const RouterId> path, double coverage)>;
 
+// When the nodes finished one phase of an epoch's close, in seconds from the epoch's end.
+struct PhaseTimes {
+  double p50_seconds = 0;
+  double p90_seconds = 0;
+  double max_seconds = 0;
+  std::string slowest_node;
+  uint64_t node_count = 0;
+};
+
+using EpochTimeline = std::map<std::string, PhaseTimes>;  // By the name of the phase.
+
 struct ObservedEpoch {
   std::vector<ObservedReport> reports;  // Distinct, in order of receipt.
   std::optional<int64_t> queryable_us;  // The first answer to a query after a complete report.
   // The last report's least bound among the paths that were routed for the whole epoch.
   std::optional<double> min_steady_coverage;
+  std::vector<uint64_t> record_counts;  // Indexed by RouterId. Read only if flows are sampled.
+  EpochTimeline timeline;
 };
 
 struct ObservedVersion {
   size_t link_event_count = 0;
   std::string cause;
   int64_t send_us = 0;
+  std::string timeline_json = "null";  // As the API gives it.
 };
 
 struct SavedBatchId {
@@ -84,6 +98,11 @@ struct Observations {
   std::map<uint32_t, ObservedVersion> versions;
   std::map<SavedBatchId, uint64_t> saved_record_counts;  // Batches with two acknowledgements.
 };
+
+// When the epoch's first report is due. That is kReportDeadlineUs after its end, unless the faults
+// take a shard's quorum by then. The time then counts from the end of that outage, and grows by the
+// outage's length, because the routers must first upload their spools.
+int64_t compute_report_deadline_us(const Scenario& scenario, size_t epoch_index);
 
 // Whether `report` has the manifest of every router that no fault affected between the epoch's
 // start and the report's receipt.

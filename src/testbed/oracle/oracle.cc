@@ -5,6 +5,7 @@
 #include <set>
 
 #include "common/base/parallel.h"
+#include "testbed/oracle/egress_sample.h"
 #include "testbed/oracle/report_checker.h"
 #include "testbed/oracle/row_checker.h"
 #include "testbed/oracle/table_space.h"
@@ -12,13 +13,27 @@
 namespace flowstitch::testbed {
 namespace {
 
-constexpr unsigned kMaxThreadCount = 6;
+constexpr unsigned kMaxThreadCount = 8;
 
 struct EpochResult {
-  EpochVerdict verdict;
+  PartResult::EpochResult flows;
   std::vector<std::string> violations;
   std::vector<CounterExcess> excesses;
 };
+
+Violations make_epoch_violations(size_t epoch_index) {
+  return Violations(fmt::format("epoch {}: ", epoch_index + 1));
+}
+
+void run_epoch_tasks(const GroundTruth& truth, const std::function<void(size_t)>& run_task) {
+  run_tasks(truth.get_scenario().epoch_count, {get_usable_core_count(kMaxThreadCount)},
+            [&](size_t index, size_t /*thread_index*/) { run_task(index); });
+}
+
+void add_router_counts(std::vector<uint64_t>& totals, std::span<const uint64_t> counts) {
+  totals.resize(std::max(totals.size(), counts.size()));
+  std::transform(counts.begin(), counts.end(), totals.begin(), totals.begin(), std::plus());
+}
 
 std::vector<uint32_t> list_sample_budgets(const Scenario& scenario, const OracleOptions& options) {
   std::vector<uint32_t> budgets = scenario.record_budgets;
@@ -44,31 +59,45 @@ FlowCountsByRouters group_flows_by_routers(const GroundTruth& truth, size_t epoc
 }
 
 // Compares the epoch's true flows with the merged rows that `rows` has seen.
-std::vector<PathTally> tally_true_flows(const GroundTruth& truth, size_t epoch_index,
-                                        const OracleOptions& options, RowChecker& rows,
-                                        EpochVerdict& verdict) {
-  std::vector<uint32_t> unused_budgets = list_sample_budgets(truth.get_scenario(), options);
-  absl::flat_hash_map<uint64_t, PathTally> tallies_by_hash;
-  truth.get_traffic().visit_flows(epoch_index, [&](uint64_t flow_id) {
-    if (options.sample_divisor > 1 && !options.is_sampled(truth.get_traffic().get_key(flow_id)))
-      return;
+void count_true_flows(const GroundTruth& truth, size_t epoch_index, FlowSample part,
+                      const EgressSample& egresses, RowChecker& rows,
+                      PartResult::EpochResult& result) {
+  FlowCounts& counts = result.counts;
+  counts.ingress_flow_counts.resize(truth.get_scenario().topology.get_router_count());
+  truth.get_traffic().visit_flows(epoch_index, part, [&](uint64_t flow_id) {
     const TrafficFlow flow = truth.get_traffic().get_flow(flow_id);
     const Counters counters = truth.count_packets(flow, epoch_index);
     if (counters.packets == 0) return;
-    verdict.true_byte_count += counters.bytes;
+    counts.true_byte_count += counters.bytes;
     if (truth.get_forwarding().has_reentry(flow.selector)) {
-      verdict.reentering_byte_count += counters.bytes;
+      counts.reentering_byte_count += counters.bytes;
     }
     const bool is_missing = !rows.has_merged_row(flow_id);
     if (is_missing) rows.add_unrecorded_flow(flow, counters);
     if (!truth.is_counted(counters, epoch_index)) return;
-    ++verdict.true_flow_count;
-    verdict.missing_flow_count += is_missing;
-    verdict.down_router_flow_count += !is_missing && !rows.has_healthy_record(flow_id);
-    if (uint32_t& unused_budget = unused_budgets[flow.selector.source]; unused_budget > 0) {
-      --unused_budget;
-      ++verdict.ingress_only_flow_count;
+    ++counts.true_flow_count;
+    ++counts.ingress_flow_counts[flow.selector.source];
+    counts.missing_flow_count += is_missing;
+    counts.flood_flow_count += flow.is_flood;
+    counts.missing_flood_flow_count += is_missing && flow.is_flood;
+    counts.down_router_flow_count += !is_missing && !rows.has_healthy_record(flow_id);
+    if (is_missing && egresses.contains(flow.selector.target)) {
+      result.missing_flow_ids.push_back(flow_id);
     }
+  });
+}
+
+// Groups the sample's counted flows to `egresses`. `missing_flow_ids` must be ascending.
+std::vector<PathTally> tally_paths(const GroundTruth& truth, size_t epoch_index, FlowSample sample,
+                                   const EgressSample& egresses,
+                                   std::span<const uint64_t> missing_flow_ids) {
+  absl::flat_hash_map<uint64_t, PathTally> tallies_by_hash;
+  truth.get_traffic().visit_flows(epoch_index, sample, [&](uint64_t flow_id) {
+    const TrafficFlow flow = truth.get_traffic().get_flow(flow_id);
+    if (!egresses.contains(flow.selector.target)) return;
+    const Counters counters = truth.count_packets(flow, epoch_index);
+    if (counters.packets == 0 || !truth.is_counted(counters, epoch_index)) return;
+    const bool is_missing = std::ranges::binary_search(missing_flow_ids, flow_id);
     PathTally& tally = tallies_by_hash[truth.hash_path_set(flow, epoch_index)];
     tally = {flow_id, tally.flow_count + 1, tally.missing_count + is_missing};
   });
@@ -95,28 +124,81 @@ void check_removed_flows(const GroundTruth& truth, const EpochRowReader& read_ro
   }
 }
 
-EpochResult check_epoch(const GroundTruth& truth, const Observations& observations,
-                        const EpochRowReader& read_rows, const OracleOptions& options,
-                        size_t epoch_index) {
-  EpochVerdict verdict{.sample_divisor = options.sample_divisor};
-  Violations violations(fmt::format("epoch {}: ", epoch_index + 1));
-  RowChecker rows(truth, observations, options, epoch_index, verdict, violations);
+EpochResult check_epoch_rows(const GroundTruth& truth, const Observations& observations,
+                             const EpochRowReader& read_rows, const OracleOptions& options,
+                             FlowSample part, size_t epoch_index) {
+  PartResult::EpochResult flows;
+  Violations violations = make_epoch_violations(epoch_index);
+  RowChecker rows(truth, observations, options, part, epoch_index, flows.counts, violations);
   read_rows(epoch_index, RowKind::kFlows, std::bind_front(&RowChecker::add_flows, &rows));
   read_rows(epoch_index, RowKind::kRecords, std::bind_front(&RowChecker::add_records, &rows));
   rows.check_rows();
   check_removed_flows(truth, read_rows, epoch_index, rows.take_removed_flow_ids(), violations);
-  const std::vector<PathTally> tallies =
-      tally_true_flows(truth, epoch_index, options, rows, verdict);
-  check_reports(truth, epoch_index, observations.epochs[epoch_index].reports, tallies, verdict,
-                violations);
-  if (options.computes_table_space) {
-    const uint64_t recordable_count =
-        count_recordable_flows(group_flows_by_routers(truth, epoch_index, tallies),
-                               list_sample_budgets(truth.get_scenario(), options));
-    verdict.table_space_coverage =
-        1 - compute_share(verdict.true_flow_count - recordable_count, verdict.true_flow_count);
+  const EgressSample egresses(truth.get_scenario(), options.egress_count, epoch_index);
+  count_true_flows(truth, epoch_index, part, egresses, rows, flows);
+  return {std::move(flows), violations.get_messages(), rows.take_excesses()};
+}
+
+// Acknowledged records are read back (promise 2), and no router exceeds its budget (3).
+void check_record_counts(const Scenario& scenario, const Observations& observations,
+                         size_t epoch_index, EpochVerdict& verdict, Violations& violations) {
+  std::vector<uint64_t> saved_counts(scenario.topology.get_router_count());
+  for (const auto& [batch, record_count] : observations.saved_record_counts) {
+    if (batch.epoch_index == epoch_index) saved_counts[batch.router] += record_count;
   }
-  return {verdict, violations.get_messages(), rows.take_excesses()};
+  for (size_t router = 0; router < saved_counts.size(); ++router) {
+    const std::string& name = scenario.topology.router_names[router];
+    const uint64_t record_count = verdict.record_counts.at(router);
+    if (record_count < saved_counts[router]) {
+      violations.add_violation("router {}: {} records were acknowledged, {} were read back", name,
+                               saved_counts[router], record_count);
+    }
+    if (record_count > scenario.record_budgets[router]) {
+      violations.add_violation("router {}: {} records exceed its budget of {}", name, record_count,
+                               scenario.record_budgets[router]);
+    }
+    verdict.peak_table_utilization =
+        std::max(verdict.peak_table_utilization,
+                 compute_share(record_count, scenario.record_budgets[router]));
+  }
+}
+
+EpochVerdict check_epoch(const GroundTruth& truth, const Observations& observations,
+                         std::span<const PartResult> parts, const OracleOptions& options,
+                         size_t epoch_index, Violations& violations) {
+  const Scenario& scenario = truth.get_scenario();
+  const ObservedEpoch& observed = observations.epochs[epoch_index];
+  EpochVerdict verdict;
+  verdict.sample_divisor = options.sample_divisor;
+  std::vector<uint64_t> missing_flow_ids;
+  for (const PartResult& part : parts) {
+    const PartResult::EpochResult& result = part.epochs.at(epoch_index);
+    verdict.add_counts(result.counts);
+    std::ranges::copy(result.missing_flow_ids, std::back_inserter(missing_flow_ids));
+  }
+  std::ranges::sort(missing_flow_ids);
+  if (options.sample_divisor > 1) verdict.record_counts = observed.record_counts;
+  check_record_counts(scenario, observations, epoch_index, verdict, violations);
+  const std::vector<uint32_t> budgets = list_sample_budgets(scenario, options);
+  for (size_t router = 0; router < budgets.size(); ++router) {
+    verdict.ingress_only_flow_count +=
+        std::min<uint64_t>(verdict.ingress_flow_counts.at(router), budgets[router]);
+  }
+
+  const FlowSample sample = select_sample_part(options);
+  const EgressSample egresses(scenario, options.egress_count, epoch_index);
+  std::vector<PathTally> tallies =
+      tally_paths(truth, epoch_index, sample, egresses, missing_flow_ids);
+  check_reports(truth, epoch_index, observed.reports, tallies, verdict, violations);
+  if (!options.computes_table_space) return verdict;
+  if (!egresses.get_routers().empty()) {
+    tallies = tally_paths(truth, epoch_index, sample, EgressSample(scenario, 0, epoch_index), {});
+  }
+  const uint64_t recordable_count =
+      count_recordable_flows(group_flows_by_routers(truth, epoch_index, tallies), budgets);
+  verdict.table_space_coverage =
+      1 - compute_share(verdict.true_flow_count - recordable_count, verdict.true_flow_count);
+  return verdict;
 }
 
 // The sums over the whole run, for the flows that have an entry which satisfies `is_selected`.
@@ -166,29 +248,70 @@ std::vector<std::string> check_counters(const Traffic& traffic,
 
 }  // namespace
 
-RunVerdict check_run(const GroundTruth& truth, const Observations& observations,
-                     const EpochRowReader& read_rows, const OracleOptions& options) {
-  std::vector<EpochResult> results(truth.get_scenario().epoch_count);
-  run_tasks(results.size(), {get_usable_core_count(kMaxThreadCount)},
-            [&](size_t index, size_t /*thread_index*/) {
-              results[index] = check_epoch(truth, observations, read_rows, options, index);
-            });
+void FlowCounts::add_counts(const FlowCounts& other) {
+  for (const auto member :
+       {&FlowCounts::true_flow_count, &FlowCounts::missing_flow_count,
+        &FlowCounts::flood_flow_count, &FlowCounts::missing_flood_flow_count,
+        &FlowCounts::merged_flow_count, &FlowCounts::record_count,
+        &FlowCounts::displacing_record_count, &FlowCounts::rerouted_record_count,
+        &FlowCounts::true_byte_count, &FlowCounts::reentering_byte_count,
+        &FlowCounts::merged_byte_count, &FlowCounts::down_router_flow_count}) {
+    this->*member += other.*member;
+  }
+  add_router_counts(record_counts, other.record_counts);
+  add_router_counts(ingress_flow_counts, other.ingress_flow_counts);
+}
 
-  RunVerdict run;
-  run.violations = check_counters(truth.get_traffic(), results);
+// Captured flows have any ports, so they can be checked only as a whole.
+FlowSample select_sample_part(const OracleOptions& options, size_t part_index, size_t part_count) {
+  if (options.sample_divisor == 1 && part_count == 1) return {};
+  return select_flow_sample(options.sample_divisor, part_index, part_count);
+}
+
+PartResult check_part(const GroundTruth& truth, const Observations& observations,
+                      const EpochRowReader& read_rows, const OracleOptions& options,
+                      FlowSample part) {
+  std::vector<EpochResult> results(truth.get_scenario().epoch_count);
+  run_epoch_tasks(truth, [&](size_t index) {
+    results[index] = check_epoch_rows(truth, observations, read_rows, options, part, index);
+  });
+  PartResult total = {.merge_loss_byte_count = count_merge_loss_bytes(results),
+                      .violations = check_counters(truth.get_traffic(), results)};
+  for (EpochResult& result : results) {
+    total.epochs.push_back(std::move(result.flows));
+    std::ranges::copy(result.violations, std::back_inserter(total.violations));
+  }
+  return total;
+}
+
+RunVerdict check_run(const GroundTruth& truth, const Observations& observations,
+                     std::span<const PartResult> parts, const OracleOptions& options) {
+  RunVerdict run = {.epochs = std::vector<EpochVerdict>(truth.get_scenario().epoch_count)};
+  std::vector<std::vector<std::string>> epoch_violations(run.epochs.size());
+  run_epoch_tasks(truth, [&](size_t index) {
+    Violations violations = make_epoch_violations(index);
+    run.epochs[index] = check_epoch(truth, observations, parts, options, index, violations);
+    epoch_violations[index] = violations.get_messages();
+  });
+  int64_t merge_loss_byte_count = 0;
+  for (const PartResult& part : parts) {
+    merge_loss_byte_count += part.merge_loss_byte_count;
+    std::ranges::copy(part.violations, std::back_inserter(run.violations));
+  }
+  for (const std::vector<std::string>& violations : epoch_violations) {
+    std::ranges::copy(violations, std::back_inserter(run.violations));
+  }
   uint64_t true_byte_count = 0;
   int64_t missing_byte_count = 0;
-  for (const EpochResult& result : results) {
-    const EpochVerdict& epoch = run.epochs.emplace_back(result.verdict);
+  for (const EpochVerdict& epoch : run.epochs) {
     true_byte_count += epoch.true_byte_count;
     missing_byte_count += static_cast<int64_t>(epoch.true_byte_count - epoch.merged_byte_count);
     run.worst_missing_flow_share =
         std::max(run.worst_missing_flow_share,
                  compute_share(epoch.missing_flow_count, epoch.true_flow_count));
-    run.violations.insert(run.violations.end(), result.violations.begin(), result.violations.end());
   }
   run.missing_byte_share = compute_share(missing_byte_count, true_byte_count);
-  run.merge_loss_byte_share = compute_share(count_merge_loss_bytes(results), true_byte_count);
+  run.merge_loss_byte_share = compute_share(merge_loss_byte_count, true_byte_count);
   if (true_byte_count > 0 && observations.saved_record_counts.empty()) {
     run.violations.emplace_back("no batch was acknowledged");
   }

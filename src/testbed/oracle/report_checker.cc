@@ -60,6 +60,8 @@ class ReportChecker {
                           truth.list_off_route_spans(flow, epoch_index, path)});
       }
       path_offsets_.push_back(paths_.size());
+      verdict.path_checked_flow_count += tally.flow_count;
+      missing_count_ += tally.missing_count;
     }
   }
 
@@ -82,9 +84,11 @@ class ReportChecker {
   }
 
   void check_deadline(std::span<const ObservedReport> reports) {
+    const int64_t deadline_us = compute_report_deadline_us(scenario_, epoch_index_);
+    const double limit_seconds = convert_to_seconds(deadline_us - epoch_.end_us);
     std::vector<const ObservedReport*> listings;
     for (const ObservedReport& report : reports) {
-      if (report.received_us > epoch_.end_us + kReportDeadlineUs) break;
+      if (report.received_us > deadline_us) break;
       // Without the feed, nobody can know the paths, and the report says so.
       if (!report.is_history_complete &&
           std::ranges::count(scenario_.faults, kFeedProcess, &Scenario::Fault::process) > 0) {
@@ -92,18 +96,22 @@ class ReportChecker {
       }
       listings.push_back(report.listing == Listing::kAllPaths ? &report : &reports.back());
     }
-    if (listings.empty()) return violations_.add_violation("no report was received within 30 s");
+    if (listings.empty()) {
+      return violations_.add_violation("no report was received within {:.0f} s", limit_seconds);
+    }
     for (const TruePath& path : paths_) {
       const auto has_path = [&](const auto* report) {
         return find_claim(*report, path).has_value();
       };
       if (std::ranges::none_of(listings, has_path)) {
-        return violations_.add_violation("a path that carried flows had no report within 30 s");
+        return violations_.add_violation("a path that carried flows had no report within {:.0f} s",
+                                         limit_seconds);
       }
     }
   }
 
   void attribute_missing_flows(const ObservedReport& report) {
+    const double weight = compute_share(verdict_.missing_flow_count, missing_count_);
     std::multimap<RouterId, std::string> reasons;
     for (const ObservedReport::Gap& gap : report.gaps) reasons.emplace(gap.router, gap.reason);
     for (const PathTally& tally : tallies_) {
@@ -121,7 +129,7 @@ class ReportChecker {
       if (causes.empty()) causes.emplace(kNoRouter, "unreported");
       for (const auto& cause : causes) {
         verdict_.missing_flow_counts_by_gap[cause] +=
-            compute_share(tally.missing_count, causes.size());
+            weight * compute_share(tally.missing_count, causes.size());
       }
     }
   }
@@ -200,13 +208,12 @@ class ReportChecker {
                                   total.flow_count);
       }
     }
-    if (exceeds_sampling_error(verdict_.missing_flow_count, admitted_count)) {
-      violations_.add_violation("{} flows are missing, a report admits {:.0f}",
-                                verdict_.missing_flow_count, admitted_count);
+    if (exceeds_sampling_error(missing_count_, admitted_count)) {
+      violations_.add_violation("{} flows are missing, a report admits {:.0f}", missing_count_,
+                                admitted_count);
     }
-    verdict_.understatement =
-        compute_share(admitted_count - static_cast<double>(verdict_.missing_flow_count),
-                      verdict_.true_flow_count);
+    verdict_.understatement = compute_share(admitted_count - static_cast<double>(missing_count_),
+                                            verdict_.path_checked_flow_count);
   }
 
   void check_figures(const ObservedReport& report) {
@@ -235,8 +242,10 @@ class ReportChecker {
       if (gap.reason != "overflow") return;
       refused_count += gap.refused_flow_count;
     }
-    if (static_cast<double>(refused_count) <
-        kMinRefusedShare * static_cast<double>(verdict_.missing_flow_count)) {
+    const double explained_count = static_cast<double>(refused_count) / kMinRefusedShare;
+    if (explained_count < static_cast<double>(verdict_.missing_flow_count) ||
+        exceeds_sampling_error(verdict_.missing_flow_count,
+                               explained_count / verdict_.sample_divisor)) {
       violations_.add_violation("{} flows are missing, a report has {} refusals and no other gap",
                                 verdict_.missing_flow_count, refused_count);
     }
@@ -266,6 +275,7 @@ class ReportChecker {
   std::span<const PathTally> tallies_;
   std::vector<TruePath> paths_;
   std::vector<size_t> path_offsets_ = {0};  // Of each tally's paths in paths_.
+  uint64_t missing_count_ = 0;              // Of the flows in tallies_.
   EpochVerdict& verdict_;
   Violations& violations_;
 };

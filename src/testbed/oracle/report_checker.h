@@ -17,6 +17,7 @@ struct PathTally {
 
 // Checks every report that a client received for one epoch: refusals are reported (promise 3),
 // reports are timely and never overstate (4), and a faulty router is listed as a gap (5).
+// `tallies` may be those of some egress routers only.
 // Requires the flow counts of `verdict`, and adds its understatement and causes.
 void check_reports(const GroundTruth& truth, size_t epoch_index,
                    std::span<const ObservedReport> reports, std::span<const PathTally> tallies,

@@ -15,6 +15,15 @@ using Listing = ObservedReport::Listing;
 
 constexpr const char* kSearchedAddress = "192.0.2.1";
 
+void append_paths(ObservedReport& report, const ObservedReport& part) {
+  for (ObservedReport::Claim claim : part.claims) {
+    if (claim.intervals_index) *claim.intervals_index += report.routed_intervals.size();
+    report.claims.push_back(claim);
+  }
+  std::ranges::copy(part.routed_intervals, std::back_inserter(report.routed_intervals));
+  report.unexplained_path_count += part.unexplained_path_count;
+}
+
 }  // namespace
 
 ResultClient::ResultClient(const Deployment& deployment, size_t collector_index, int64_t timeout_us)
@@ -41,12 +50,10 @@ std::string ResultClient::get_body(const std::string& path, HttpParameters param
   return std::move(*body);
 }
 
-std::optional<ObservedReport> ResultClient::read_report(Epoch epoch, Listing listing,
-                                                        bool keeps_json,
-                                                        const PathVisitor& visit_path) {
-  HttpParameters parameters = {{"epoch", std::to_string(epoch)}};
-  if (listing != Listing::kNone) parameters.emplace_back("paths", "true");
-  if (listing == Listing::kIncompletePaths) parameters.emplace_back("below", "1");
+std::optional<ObservedReport> ResultClient::request_report(Epoch epoch, HttpParameters parameters,
+                                                           bool keeps_json,
+                                                           const PathVisitor& visit_path) {
+  parameters.emplace_back("epoch", std::to_string(epoch));
   std::optional<ReportParser> parser;
   std::string json;
   try_get_body("/v1/report", parameters, [&](std::string_view bytes) {
@@ -56,10 +63,47 @@ std::optional<ObservedReport> ResultClient::read_report(Epoch epoch, Listing lis
   });
   if (!parser) return std::nullopt;
   ObservedReport report = parser->take_report();
-  report.listing = listing;
   std::erase(json, '\n');
   report.json = std::move(json);
   return report;
+}
+
+std::optional<ObservedReport> ResultClient::read_report(Epoch epoch, Listing listing,
+                                                        bool keeps_json,
+                                                        const PathVisitor& visit_path) {
+  HttpParameters parameters;
+  if (listing != Listing::kNone) parameters.emplace_back("paths", "true");
+  if (listing == Listing::kIncompletePaths) parameters.emplace_back("below", "1");
+  std::optional<ObservedReport> report = request_report(epoch, parameters, keeps_json, visit_path);
+  if (report) report->listing = listing;
+  return report;
+}
+
+std::optional<ObservedReport> ResultClient::read_egress_paths(Epoch epoch,
+                                                              std::span<const RouterId> egresses) {
+  ObservedReport report;
+  for (size_t index = 0, listed_count = 0; listed_count < egresses.size();
+       ++index, ++listed_count) {
+    const std::string& name = router_names_[egresses[index % egresses.size()]];
+    std::optional<ObservedReport> part =
+        request_report(epoch, {{"egress", name}}, /*keeps_json=*/false, {});
+    if (!part) return std::nullopt;
+    if (index > 0 && part->revision == report.revision) {
+      append_paths(report, *part);
+    } else {
+      report = std::move(*part);
+      listed_count = 0;
+    }
+  }
+  std::ranges::sort(report.claims, {}, &ObservedReport::Claim::path_hash);
+  report.listing = Listing::kAllPaths;
+  return report;
+}
+
+std::optional<ObservedReport> ResultClient::read_worst_paths(Epoch epoch, size_t limit,
+                                                             const PathVisitor& visit_path) {
+  return request_report(epoch, {{"below", "1"}, {"limit", std::to_string(limit)}},
+                        /*keeps_json=*/false, visit_path);
 }
 
 void ResultClient::read_rows(Epoch epoch, RowKind kind, const FlowRowHandler& handle_rows,
@@ -102,9 +146,28 @@ std::map<uint32_t, ObservedVersion> ResultClient::read_versions(int64_t from_us,
     const Json send_us = version.value("send_us", Json());
     const int64_t time_us = send_us.is_number() && send_us > 0 ? send_us : version.at("commit_us");
     versions[version.at("version")] = {version.at("link_event_count"), version.at("cause"),
-                                       time_us - start_us};
+                                       time_us - start_us,
+                                       version.value("timeline", Json()).dump()};
   }
   return versions;
+}
+
+std::map<Epoch, EpochTimeline> ResultClient::read_timelines(TimeSpan span) {
+  const std::optional<std::string> body =
+      try_get_body("/v1/timeline", {{"from", std::to_string(span.begin_us / kSecondUs)},
+                                    {"to", std::to_string(span.end_us / kSecondUs + 1)}});
+  std::map<Epoch, EpochTimeline> timelines;
+  if (!body) return timelines;
+  const Json response = Json::parse(*body);
+  for (const Json& epoch : response.at("epochs")) {
+    for (const auto& [phase, times] : epoch.items()) {
+      if (!times.contains("slowest_node")) continue;
+      timelines[epoch.at("epoch")][phase] = {times.at("p50_seconds"), times.at("p90_seconds"),
+                                             times.at("max_seconds"), times.at("slowest_node"),
+                                             times.at("node_count")};
+    }
+  }
+  return timelines;
 }
 
 std::optional<ResultClient::Leader> ResultClient::read_leader() {

@@ -23,9 +23,14 @@ class ResultClient {
   // `timeout_us` limits each wait for data.
   ResultClient(const Deployment& deployment, size_t collector_index, int64_t timeout_us);
 
-  // Returns nullopt until the report is published. Its times are Unix times.
+  // These return nullopt until the report is published. Its times are Unix times.
   std::optional<ObservedReport> read_report(Epoch epoch, ObservedReport::Listing listing,
                                             bool keeps_json, const PathVisitor& visit_path = {});
+  // Lists all paths that end at one of `egresses`, from one revision.
+  std::optional<ObservedReport> read_egress_paths(Epoch epoch, std::span<const RouterId> egresses);
+  // Lists up to `limit` incomplete paths, ascending by coverage.
+  std::optional<ObservedReport> read_worst_paths(Epoch epoch, size_t limit,
+                                                 const PathVisitor& visit_path);
   void read_rows(Epoch epoch, RowKind kind, const FlowRowHandler& handle_rows,
                  HttpParameters filters = {});
   // Indexed by RouterId.
@@ -37,8 +42,12 @@ class ResultClient {
   // The versions stored since Unix time `from_us`, with times that count from `start_us`.
   std::map<uint32_t, ObservedVersion> read_versions(int64_t from_us, int64_t start_us);
   std::optional<Leader> read_leader();
+  // Of the epochs between two Unix times.
+  std::map<Epoch, EpochTimeline> read_timelines(TimeSpan span);
 
  private:
+  std::optional<ObservedReport> request_report(Epoch epoch, HttpParameters parameters,
+                                               bool keeps_json, const PathVisitor& visit_path);
   // Returns nullopt for status 404.
   std::optional<std::string> try_get_body(const std::string& path, HttpParameters parameters,
                                           const HttpBodySink& sink = {});

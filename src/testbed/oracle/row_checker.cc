@@ -12,26 +12,30 @@ uint64_t weigh_counters(uint64_t flow_id, uint64_t packets, uint64_t bytes) {
 }  // namespace
 
 RowChecker::RowChecker(const GroundTruth& truth, const Observations& observations,
-                       const OracleOptions& options, size_t epoch_index, EpochVerdict& verdict,
-                       Violations& violations)
+                       const OracleOptions& options, FlowSample part, size_t epoch_index,
+                       FlowCounts& counts, Violations& violations)
     : truth_(truth),
       observations_(observations),
       options_(options),
+      part_(part),
       epoch_index_(epoch_index),
-      verdict_(verdict),
+      counts_(counts),
       violations_(violations),
       down_routers_(truth.get_scenario().list_down_routers(epoch_index)),
-      merged_flows_(truth.get_traffic().get_flow_count()),
-      recorded_flows_(merged_flows_.size()),
-      healthy_flows_(merged_flows_.size()),
-      undercounted_flows_(merged_flows_.size()),
-      irregular_flows_(merged_flows_.size()),
-      record_counts_(truth.get_scenario().topology.get_router_count()) {}
+      all_states_(options.sample_divisor > 1 ? 0 : truth.get_traffic().get_flow_count()) {
+  counts.record_counts.resize(truth.get_scenario().topology.get_router_count());
+}
+
+RowChecker::FlowState RowChecker::get_state(uint64_t flow_id) const {
+  if (!all_states_.empty()) return all_states_[flow_id];
+  const auto entry = sampled_states_.find(flow_id);
+  return entry == sampled_states_.end() ? FlowState() : entry->second;
+}
 
 std::optional<uint64_t> RowChecker::find_flow_id(const FlowRow& row) {
   const std::optional<uint64_t> flow_id = truth_.get_traffic().find_flow_id(row.key);
   if (!flow_id) violations_.add_violation("flow {} was never sent", describe_flow_key(row.key));
-  return flow_id && options_.is_sampled(row.key) ? flow_id : std::nullopt;
+  return flow_id && part_.contains(row.key) ? flow_id : std::nullopt;
 }
 
 std::string RowChecker::describe_flow(uint64_t flow_id) const {
@@ -42,16 +46,18 @@ void RowChecker::add_flows(std::span<const FlowRow> rows) {
   for (const FlowRow& row : rows) {
     const std::optional<uint64_t> flow_id = find_flow_id(row);
     if (!flow_id) continue;
-    ++verdict_.merged_flow_count;
-    verdict_.merged_byte_count += row.counters.bytes;
-    if (merged_flows_[*flow_id]) {
+    ++counts_.merged_flow_count;
+    counts_.merged_byte_count += row.counters.bytes;
+    FlowState& state = emplace_state(*flow_id);
+    unpaired_flow_count_ += !state.has_merged_row;
+    if (state.has_merged_row) {
       violations_.add_violation("flow {} has several merged rows", describe_flow(*flow_id));
     }
-    merged_flows_[*flow_id] = true;
+    state.has_merged_row = true;
     contribution_checksum_ += weigh_counters(*flow_id, row.counters.packets, row.counters.bytes);
     const Counters expected =
         truth_.count_packets(truth_.get_traffic().get_flow(*flow_id), epoch_index_);
-    undercounted_flows_[*flow_id] = row.counters.bytes < expected.bytes;
+    state.is_undercounted = row.counters.bytes < expected.bytes;
     if (row.counters.packets != expected.packets || row.counters.bytes != expected.bytes) {
       excesses_.push_back({*flow_id, static_cast<int64_t>(row.counters.packets - expected.packets),
                            static_cast<int64_t>(row.counters.bytes - expected.bytes)});
@@ -62,11 +68,12 @@ void RowChecker::add_flows(std::span<const FlowRow> rows) {
 void RowChecker::add_records(std::span<const FlowRow> rows) {
   auto owner_entry = owner_indexes_.end();
   for (const FlowRow& row : rows) {
-    ++record_counts_.at(row.context.router);
     const std::optional<uint64_t> flow_id = find_flow_id(row);
     if (!flow_id) continue;
-    ++verdict_.record_count;
-    if (row.merged_bytes < row.counters.bytes && undercounted_flows_[*flow_id]) {
+    ++counts_.record_count;
+    ++counts_.record_counts.at(row.context.router);
+    FlowState& state = emplace_state(*flow_id);
+    if (row.merged_bytes < row.counters.bytes && state.is_undercounted) {
       excesses_.push_back(
           {.flow_id = *flow_id,
            .removed_bytes = static_cast<int64_t>(row.counters.bytes - row.merged_bytes)});
@@ -76,11 +83,10 @@ void RowChecker::add_records(std::span<const FlowRow> rows) {
       violations_.add_violation("flow {}: a record's contribution contradicts its other fields",
                                 describe_flow(*flow_id));
     }
-    if (recorded_flows_[*flow_id] || row.status != RecordStatus::kUnique) {
-      irregular_flows_[*flow_id] = true;
-    }
-    recorded_flows_[*flow_id] = true;
-    if (!down_routers_.contains(row.context.router)) healthy_flows_[*flow_id] = true;
+    if (state.has_record || row.status != RecordStatus::kUnique) state.is_irregular = true;
+    if (!state.has_record) unpaired_flow_count_ += state.has_merged_row ? -1 : 1;
+    state.has_record = true;
+    if (!down_routers_.contains(row.context.router)) state.has_healthy_record = true;
     contribution_checksum_ -= weigh_counters(*flow_id, row.merged_packets, row.merged_bytes);
     const Owner owner(row.version, row.context.router);
     if (owner_entry == owner_indexes_.end() || owner_entry->first != owner) {
@@ -95,19 +101,18 @@ void RowChecker::check_rows() {
   if (contribution_checksum_ != 0) {
     violations_.add_violation("merged counters differ from the sums of their records' parts");
   }
-  if (merged_flows_ != recorded_flows_) {
+  if (unpaired_flow_count_ > 0) {
     violations_.add_violation("some flows have only a merged row or only records");
   }
-  if (options_.count_records) record_counts_ = options_.count_records(epoch_index_);
-  check_record_counts();
-  verdict_.record_counts = record_counts_;
+  check_versions();
   for (const ObservedReport& report : observations_.epochs[epoch_index_].reports) {
     for (const ObservedReport::Gap& gap : report.gaps) {
       if (gap.reason == "overflow") overflowed_routers_.insert(gap.router);
     }
   }
 
-  std::erase_if(records_, [&](RecordEntry record) { return !irregular_flows_[record.flow_id]; });
+  std::erase_if(records_,
+                [&](RecordEntry record) { return !get_state(record.flow_id).is_irregular; });
   std::ranges::sort(records_, {}, [](RecordEntry record) { return uint64_t{record.flow_id}; });
   for (auto first = records_.begin(); first != records_.end();) {
     const auto end = std::find_if(
@@ -129,9 +134,9 @@ void RowChecker::check_flow_records(std::span<const RecordEntry> records) {
     routers_by_version[version].insert(router);
     full_table_count += overflowed_routers_.count(router);
   }
-  verdict_.displacing_record_count += std::min(full_table_count, records.size() - 1);
+  counts_.displacing_record_count += std::min(full_table_count, records.size() - 1);
   const size_t path_count = truth_.list_paths(flow, epoch_index_, epoch_index_).size();
-  verdict_.rerouted_record_count += std::clamp<size_t>(path_count, 1, records.size()) - 1;
+  counts_.rerouted_record_count += std::clamp<size_t>(path_count, 1, records.size()) - 1;
   const size_t contributor_count = records.size() - status_counts[RecordStatus::kDuplicate];
   if (contributor_count == 0) removed_flow_ids_.push_back(flow.id);
   if (status_counts[RecordStatus::kUnique] != (contributor_count == 1 ? 1 : 0)) {
@@ -158,30 +163,12 @@ void RowChecker::check_flow_records(std::span<const RecordEntry> records) {
   }
 }
 
-void RowChecker::check_record_counts() {
+void RowChecker::check_versions() {
   const Scenario& scenario = truth_.get_scenario();
   for (const auto& [version, router] : owners_) {
     if (observations_.versions.contains(version)) continue;
     violations_.add_violation("router {} has records of version {}, which the API does not list",
                               scenario.topology.router_names[router], version);
-  }
-  std::vector<uint64_t> saved_counts(record_counts_.size());
-  for (const auto& [batch, record_count] : observations_.saved_record_counts) {
-    if (batch.epoch_index == epoch_index_) saved_counts[batch.router] += record_count;
-  }
-  for (size_t router = 0; router < record_counts_.size(); ++router) {
-    const std::string& name = scenario.topology.router_names[router];
-    if (record_counts_[router] < saved_counts[router]) {
-      violations_.add_violation("router {}: {} records were acknowledged, {} were read back", name,
-                                saved_counts[router], record_counts_[router]);
-    }
-    if (record_counts_[router] > scenario.record_budgets[router]) {
-      violations_.add_violation("router {}: {} records exceed its budget of {}", name,
-                                record_counts_[router], scenario.record_budgets[router]);
-    }
-    verdict_.peak_table_utilization =
-        std::max(verdict_.peak_table_utilization,
-                 compute_share(record_counts_[router], scenario.record_budgets[router]));
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
 #include <map>
 #include <span>
 #include <vector>
@@ -17,22 +19,23 @@ struct CounterExcess {
   int64_t removed_bytes = 0;  // Of its records' bytes, those that merge did not count.
 };
 
-// Checks one epoch's rows: no flow is recorded twice under one version or counted twice (promise
-// 1), acknowledged records are read back (2), and no router exceeds its budget (3).
+// Checks the rows of one epoch and one part of the sample: no flow is recorded twice under one
+// version or counted twice (promise 1).
 class RowChecker {
  public:
   RowChecker(const GroundTruth& truth, const Observations& observations,
-             const OracleOptions& options, size_t epoch_index, EpochVerdict& verdict,
+             const OracleOptions& options, FlowSample part, size_t epoch_index, FlowCounts& counts,
              Violations& violations);
 
+  // Add all flows before any record.
   void add_flows(std::span<const FlowRow> rows);
   void add_records(std::span<const FlowRow> rows);
   // Call once, after all rows have been added.
   void check_rows();
 
-  bool has_merged_row(uint64_t flow_id) const { return merged_flows_[flow_id]; }
+  bool has_merged_row(uint64_t flow_id) const { return get_state(flow_id).has_merged_row; }
   // Whether a router that was neither killed nor paused in this epoch recorded the flow.
-  bool has_healthy_record(uint64_t flow_id) const { return healthy_flows_[flow_id]; }
+  bool has_healthy_record(uint64_t flow_id) const { return get_state(flow_id).has_healthy_record; }
   void add_unrecorded_flow(const TrafficFlow& flow, const Counters& true_counters);
 
   // Skewed clocks move packets between epochs, so the caller must sum these over the run.
@@ -47,34 +50,44 @@ class RowChecker {
     uint64_t flow_id : 34;
   };
 
+  struct FlowState {
+    bool has_merged_row : 1 = false;
+    bool has_record : 1 = false;
+    bool has_healthy_record : 1 = false;
+    bool is_undercounted : 1 = false;
+    bool is_irregular : 1 = false;  // It has anything but one record of status `unique`.
+  };
+
   using Owner = std::pair<uint32_t, RouterId>;  // A version and a router.
 
-  // Empty for a flow that is outside the sample or was never sent.
+  FlowState get_state(uint64_t flow_id) const;
+  FlowState& emplace_state(uint64_t flow_id) {
+    return all_states_.empty() ? sampled_states_[flow_id] : all_states_[flow_id];
+  }
+  // Empty for a flow that is outside the part or was never sent.
   std::optional<uint64_t> find_flow_id(const FlowRow& row);
   void check_flow_records(std::span<const RecordEntry> records);
-  void check_record_counts();
+  void check_versions();
   std::string describe_flow(uint64_t flow_id) const;
 
   const GroundTruth& truth_;
   const Observations& observations_;
   OracleOptions options_;
+  FlowSample part_;
   size_t epoch_index_;
-  EpochVerdict& verdict_;
+  FlowCounts& counts_;
   Violations& violations_;
   std::set<RouterId> down_routers_;
   std::set<RouterId> overflowed_routers_;
 
-  // Indexed by flow id.
-  std::vector<bool> merged_flows_;
-  std::vector<bool> recorded_flows_;
-  std::vector<bool> healthy_flows_;
-  std::vector<bool> undercounted_flows_;
-  std::vector<bool> irregular_flows_;  // Those with anything but one record of status `unique`.
+  // By flow id. The vector has every flow of the run, so it is used only without a sample.
+  std::vector<FlowState> all_states_;
+  absl::flat_hash_map<uint64_t, FlowState> sampled_states_;
+  int64_t unpaired_flow_count_ = 0;  // Flows with only a merged row or only records.
 
   std::vector<RecordEntry> records_;
   std::vector<Owner> owners_;
   std::map<Owner, uint32_t> owner_indexes_;
-  std::vector<uint64_t> record_counts_;  // Indexed by RouterId.
   // A random linear function of all merged counters less all contributions; 0 if they agree.
   uint64_t contribution_checksum_ = 0;
   std::vector<CounterExcess> excesses_;

@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "testbed/oracle/egress_sample.h"
 #include "testbed/oracle/report_parser.h"
 #include "tests/testbed/scenario/test_scenario.h"
 
@@ -13,6 +14,7 @@ namespace {
 constexpr RouterId kIngress = 0;
 constexpr RouterId kEgress = 3;
 constexpr RouterId kKilledRouter = 2;
+constexpr size_t kPartCount = 64;  // No part alone has enough flows to refute a partial coverage.
 
 Scenario make_scenario() {
   Scenario scenario = make_square_scenario(4000);
@@ -92,23 +94,39 @@ class OracleTest : public testing::Test {
     flow->counters = {};
   }
 
-  RunVerdict run_oracle() const {
-    return check_run(
-        truth_, observations_,
-        [&](size_t index, RowKind kind, const auto& handle) {
-          handle(kind == RowKind::kFlows ? flows_[index] : records_[index]);
-        },
-        options_);
+  RunVerdict run_oracle(size_t part_count = 1) const {
+    Observations observations = observations_;
+    for (size_t index = 0; index < records_.size(); ++index) {
+      std::vector<uint64_t>& counts = observations.epochs[index].record_counts;
+      counts.resize(truth_.get_scenario().topology.get_router_count());
+      for (const FlowRow& row : records_[index]) ++counts[row.context.router];
+    }
+    std::vector<PartResult> parts;
+    for (size_t part_index = 0; part_index < part_count; ++part_index) {
+      const FlowSample part = select_sample_part(options_, part_index, part_count);
+      const auto read_rows = [&](size_t index, RowKind kind, const FlowRowHandler& handle_rows) {
+        for (const FlowRow& row : kind == RowKind::kFlows ? flows_[index] : records_[index]) {
+          if (part.contains(row.key)) handle_rows({&row, 1});
+        }
+      };
+      parts.push_back(check_part(truth_, observations, read_rows, options_, part));
+    }
+    return check_run(truth_, observations, parts, options_);
   }
 
-  std::string join_violations() const {
+  // Those of the whole oracle, and of the oracle divided among several workers.
+  std::string join_violations(std::vector<size_t> part_counts = {1, kPartCount}) const {
     std::string text;
-    for (const std::string& violation : run_oracle().violations) text += violation + '\n';
+    for (const size_t part_count : part_counts) {
+      for (const std::string& violation : run_oracle(part_count).violations)
+        text += violation + '\n';
+    }
     return text;
   }
 
   void expect_violation(const char* expected_text) const {
-    EXPECT_PRED_FORMAT2(testing::IsSubstring, expected_text, join_violations());
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, expected_text, join_violations({1}));
+    EXPECT_PRED_FORMAT2(testing::IsSubstring, expected_text, join_violations({kPartCount}));
   }
 
   const GroundTruth truth_;
@@ -271,6 +289,117 @@ TEST_F(OracleTest, SampleEstimatesTheLossAndCatchesAnOverstatedReport) {
   EXPECT_NEAR(verdict.epochs[1].true_flow_count, 1000, 100);
   EXPECT_NEAR(verdict.worst_missing_flow_share, 0.5, 0.05);
   expect_violation("a report claims coverage 0.9 for");
+}
+
+TEST_F(OracleTest, PartsAddUpToTheWholeSample) {
+  lose_half_of_the_flows(0.4, {kNoRouter, "unassigned"});
+  add_removed_duplicate(/*version=*/2);
+  for (const uint32_t divisor : {1, 4}) {
+    options_.sample_divisor = divisor;
+    const auto list_figures = [&](size_t part_count) {
+      const RunVerdict run = run_oracle(part_count);
+      const EpochVerdict& epoch = run.epochs[1];
+      return std::tuple(run.missing_byte_share, epoch.true_flow_count, epoch.missing_flow_count,
+                        epoch.merged_flow_count, epoch.record_count, epoch.record_counts,
+                        epoch.ingress_only_flow_count, std::round(epoch.understatement * 1e9));
+    };
+    EXPECT_EQ(list_figures(1), list_figures(7));
+  }
+}
+
+TEST_F(OracleTest, SampleCatchesLostRecordsAndExcessesOfItsFlows) {
+  options_.sample_divisor = 4;
+  const auto is_sampled = [&](const FlowRow& row) {
+    return select_sample_part(options_).contains(row.key);
+  };
+  const size_t index = std::ranges::find_if(flows_[1], is_sampled) - flows_[1].begin();
+  records_[1][index].merged_bytes = records_[1][index].counters.bytes =
+      ++flows_[1][index].counters.bytes;
+  expect_violation("has an excess of 0 packets and 1 bytes");
+  records_[1].erase(records_[1].begin() + static_cast<ptrdiff_t>(index));
+  expect_violation("only a merged row or only records");
+  records_[0].erase(std::ranges::find_if_not(records_[0], is_sampled));
+  expect_violation("epoch 1: router");
+}
+
+TEST_F(OracleTest, SampleCatchesRefusalsThatExplainOnlyTheSample) {
+  options_.sample_divisor = 4;
+  lose_half_of_the_flows(0.5, {kIngress, "overflow", 2000});
+  EXPECT_EQ(join_violations(), "");
+  get_report().gaps[0].refused_flow_count = 1000;
+  expect_violation("1000 refusals");
+}
+
+TEST_F(OracleTest, ChecksThePathsToTheSampledEgressRouters) {
+  options_.egress_count = 1;
+  lose_half_of_the_flows(0.4, {kNoRouter, "unassigned"});
+  const EgressSample egresses(truth_.get_scenario(), 1, /*epoch_index=*/1);
+  ASSERT_EQ(egresses.get_routers().size(), 1);
+  std::set<uint64_t> listed_hashes;
+  truth_.get_traffic().visit_flows(1, [&](uint64_t flow_id) {
+    const TrafficFlow flow = truth_.get_traffic().get_flow(flow_id);
+    if (!egresses.contains(flow.selector.target)) return;
+    listed_hashes.insert(hash_path(truth_.list_paths(flow, 1, 1).at(0)));
+  });
+  std::vector<ObservedReport::Claim>& claims = get_report().claims;
+  ASSERT_GT(
+      std::erase_if(claims,
+                    [&](const auto& claim) { return !listed_hashes.contains(claim.path_hash); }),
+      0);
+  EXPECT_EQ(join_violations(), "");
+  const EpochVerdict verdict = run_oracle(kPartCount).epochs[1];
+  EXPECT_LT(verdict.path_checked_flow_count, verdict.true_flow_count);
+  EXPECT_NEAR(verdict.understatement, 0.1, 0.05);
+  EXPECT_NEAR(verdict.missing_flow_counts_by_gap.at({kNoRouter, "unassigned"}),
+              verdict.missing_flow_count, 0.001);
+  for (ObservedReport::Claim& claim : claims) claim.coverage = 0.9;
+  expect_violation("a report claims coverage 0.9 for");
+  claims.pop_back();
+  expect_violation("a path that carried flows had no report");
+}
+
+TEST(ReportDeadlineTest, OnlyALostQuorumExtendsIt) {
+  Scenario scenario = make_scenario();
+  const auto add_fault = [&](FaultKind kind, uint16_t index, int64_t begin_seconds,
+                             int64_t end_seconds) {
+    scenario.faults.push_back({{begin_seconds * kSecondUs, end_seconds * kSecondUs},
+                               kind,
+                               {ProcessRole::kCollector, index}});
+  };
+  const auto get_deadline_seconds = [&](size_t epoch_index) {
+    return compute_report_deadline_us(scenario, epoch_index) / kSecondUs;
+  };
+  add_fault(FaultKind::kPause, 0, 3, 7);
+  add_fault(FaultKind::kPartition, 0, 3, 7);
+  add_fault(FaultKind::kPause, 1, 7, 9);
+  add_fault(FaultKind::kPause, 3, 3, 7);
+  EXPECT_EQ(get_deadline_seconds(0), 4 + 30);
+  add_fault(FaultKind::kPause, 5, 2, 6);
+  EXPECT_EQ(get_deadline_seconds(0), 6 + 3 + 30);
+  EXPECT_EQ(get_deadline_seconds(1), 8 + 30);
+  scenario.faults.back().kind = FaultKind::kKill;
+  EXPECT_EQ(get_deadline_seconds(0), 7 + 4 + 30);
+}
+
+Scenario make_outage_scenario() {
+  Scenario scenario = make_scenario();
+  for (const uint16_t index : {0, 1}) {
+    scenario.faults.push_back(
+        {{7 * kSecondUs, 47 * kSecondUs}, FaultKind::kKill, {ProcessRole::kCollector, index}});
+  }
+  return scenario;
+}
+
+class OutageTest : public OracleTest {
+ protected:
+  OutageTest() : OracleTest(make_outage_scenario()) {}
+};
+
+TEST_F(OutageTest, AcceptsAReportAfterTheOutageButNotMuchLater) {
+  get_report().received_us = 50 * kSecondUs;
+  EXPECT_EQ(join_violations(), "");
+  get_report().received_us = 118 * kSecondUs;
+  expect_violation("no report was received within 109 s");
 }
 
 TEST_F(OracleTest, CatchesOverstatedMinimumCoverage) {
