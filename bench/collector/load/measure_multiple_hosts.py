@@ -1,85 +1,91 @@
-"""Run the design target with one host per collector, and further hosts for the routers.
+"""Run the design target on several hosts. See "Several hosts" in docs/testbed.md.
 
-Run `prepare` once and copy its directory to the same path on all hosts.
-Then run `collector` or `worker` on each.
-Worker 0 writes the delays of reports and searches to summary.json. `collector` logs a timeline of
-its metrics, and `search` times the query command on any host.
+`prepare` writes the scenario and the plan of the run. `rehearse` runs every host of that plan on
+this machine, for which their names must be loopback addresses. `search` times the query command
+while the workers keep running.
 """
 
 import argparse
 import json
-import os
 import subprocess
+import sys
 import time
-import urllib.request
-from contextlib import suppress
+from contextlib import ExitStack
 from pathlib import Path
 
 from collectors import PROGRAM, measure_command
 
-METRICS_PORT = 7300  # Of collector 0.
-POLL_INTERVAL_SECONDS = 0.1
-TIMELINE_METRICS = ("written_bytes", "copied_objects", "coverage_report", "pipeline_seconds")
+FLOW_COUNT = 165_000_000
+RECORD_BUDGET = 150_000
+LINK_CHANGES_PER_SECOND = 80 / 300
+PARTITION_LEAD_SECONDS = 4  # Before the end of an epoch.
+RESULT_PATTERN = "results/*/host-result.cbor.zst"
+POLL_INTERVAL_SECONDS = 0.5
 SEARCHED_ADDRESS = "192.0.2.1"
 SEARCH_COUNT = 15
 
 
-def get_config_path(arguments: argparse.Namespace) -> Path:
-    return Path(arguments.directory.resolve(), "deployment/deployment.toml")
+def make_command(*arguments: object) -> list[str]:
+    return [str(argument) for argument in (PROGRAM, *arguments)]
 
 
 def prepare_directory(arguments: argparse.Namespace) -> None:
-    directory = arguments.directory
-    limits = ["--budget", arguments.budget, "--epoch-seconds", arguments.epoch_seconds]
-    size = ["--routers", arguments.routers, "--flows", arguments.flows]
-    traffic = ["--skew=0.15", "--packets-per-flow=1", "--ideal", "--seed", arguments.seed]
-    events = ["--epochs", arguments.epochs, "--link-changes", 2 * arguments.epochs]
-    measure_command([PROGRAM, "generate", *limits, *size, *traffic, *events, "--output", directory])
-    files = ["--topology", directory / "links.csv", "--demands", directory / "demands.csv"]
-    hosts = ["--collectors", arguments.collectors, "--controllers", arguments.controllers]
-    output = ["--output", get_config_path(arguments).parent]
-    measure_command([PROGRAM, "init", *limits, *files, *hosts, "--clock-error-ms=100", *output])
-
-
-def read_timeline_metrics(address: str) -> dict[str, float]:
-    with urllib.request.urlopen(f"http://{address}/metrics") as response:
-        lines = response.read().decode().splitlines()
-    samples = (line.rsplit(" ", 1) for line in lines if line and not line.startswith("#"))
-    return {
-        name: float(value)
-        for name, value in samples
-        if any(part in name for part in TIMELINE_METRICS)
+    directory, scale = arguments.directory, arguments.flow_scale
+    duration_seconds = arguments.epochs * arguments.epoch_seconds
+    options = {
+        "family": arguments.family,
+        "routers": arguments.routers,
+        "flows": round(FLOW_COUNT * scale),
+        "budget": round(RECORD_BUDGET * scale),
+        "skew": 1,
+        "packets-per-flow": 2,
+        "epochs": arguments.epochs,
+        "epoch-seconds": arguments.epoch_seconds,
+        "link-changes": round(duration_seconds * LINK_CHANGES_PER_SECOND),
+        "surges": arguments.epochs,
+        "seed": arguments.seed,
+        "output": directory,
     }
+    command = make_command("generate", "--realistic", "--assignment-delay-seconds", 1, 8)
+    command += [f"--{name}={value}" for name, value in options.items()]
+    subprocess.run(command, check=True)
+    scenario_path = directory / "scenario.toml"
+    if arguments.partition_epoch:
+        begin_seconds = arguments.partition_epoch * arguments.epoch_seconds - PARTITION_LEAD_SECONDS
+        with scenario_path.open("a") as stream:
+            stream.write(f'\n[[event]]\nat = {begin_seconds}\nkind = "partition"\n')
+            stream.write(f'node = "site:0"\nduration = {arguments.epoch_seconds * 2 / 3}\n')
+    command = make_command("testbed-prepare", scenario_path, "--hosts", arguments.hosts)
+    subprocess.run(command + arguments.prepare_option, check=True)
 
 
-def run_collector(arguments: argparse.Namespace) -> None:
-    """Print the changed metrics as JSON Lines until the collector exits."""
-    address = f"127.0.0.1:{METRICS_PORT + arguments.index}"
-    paths = ["--config", get_config_path(arguments), "--data-directory", arguments.output]
-    options = [f"--index={arguments.index}", f"--metrics-address={address}"]
-    previous: dict[str, float] = {}
-    with subprocess.Popen([PROGRAM, "collector", *paths, *options]) as collector:
-        while collector.poll() is None:
+def rehearse_run(arguments: argparse.Namespace) -> None:
+    scenario_path, output = arguments.directory / "scenario.toml", arguments.output
+    output.mkdir(parents=True)
+    plan = json.loads((arguments.directory / "run.json").read_text())
+    start_time = int(time.time()) + arguments.startup_seconds
+    with ExitStack() as stack:
+        workers = {}
+        for name in (host["name"] for host in plan["hosts"]):
+            command = make_command("testbed-worker", scenario_path, "--host", name)
+            command += [f"--start-time={start_time}", f"--output={output}/results/{name}"]
+            command += [f"--data-directory={output}/data/{name}"]
+            log = stack.enter_context((output / f"{name}.log").open("w"))
+            workers[name] = stack.enter_context(subprocess.Popen(command, stderr=log))
+            stack.callback(workers[name].terminate)
+        while len(list(output.glob(RESULT_PATTERN))) < len(workers):
+            for name, worker in workers.items():
+                if worker.poll() is not None:
+                    sys.exit(f"the worker of {name} has exited; see {output}/{name}.log")
             time.sleep(POLL_INTERVAL_SECONDS)
-            with suppress(OSError):  # It does not listen yet.
-                if changed := dict(read_timeline_metrics(address).items() - previous.items()):
-                    print(json.dumps({"time": time.time()} | changed), flush=True)
-                    previous |= changed
-
-
-def run_worker(arguments: argparse.Namespace) -> None:
-    paths = ["--config", get_config_path(arguments), "--output", arguments.output]
-    worker = ["--worker-index", arguments.index, "--worker-count", arguments.count]
-    start = ["--host", arguments.host, "--start-time", arguments.start_time, "--keep-running"]
-    check = "--no-check" if arguments.index else "--check-sample=4096"
-    scenario_path = arguments.directory / "scenario.toml"
-    command = [PROGRAM, "testbed", scenario_path, *paths, *worker, *start, check]
-    os.execv(PROGRAM, list(map(str, command)))
+    command = make_command("testbed-collect", scenario_path, output / "results", "--output", output)
+    sys.exit(subprocess.run(command).returncode)
 
 
 def time_searches(arguments: argparse.Namespace) -> None:
     options = ["--from", arguments.start_time, "--to", arguments.start_time + 1]
-    command = [PROGRAM, "query", "--config", get_config_path(arguments), *options]
+    config_path = arguments.directory / "deployment/deployment.toml"
+    command = [PROGRAM, "query", "--config", config_path, *options]
     runs = [measure_command([*command, "--address", SEARCHED_ADDRESS]) for _ in range(SEARCH_COUNT)]
     print("seconds per search:", *(f"{run.wall_seconds:.3f}" for run in runs))
 
@@ -88,28 +94,26 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="the scenario and the deployment")
     commands = parser.add_subparsers(required=True)
-    prepare, collector, worker, search = map(
-        commands.add_parser, ("prepare", "collector", "worker", "search")
-    )
+    prepare, rehearse, search = map(commands.add_parser, ("prepare", "rehearse", "search"))
     prepare.set_defaults(run=prepare_directory)
-    prepare.add_argument("--collectors", required=True, help="three hosts per shard, with commas")
-    prepare.add_argument("--controllers", required=True, help="three of the workers' hosts")
+    prepare.add_argument("--hosts", type=Path, required=True, help="table of host,site,roles")
+    prepare.add_argument("--family", default="hierarchy")
     prepare.add_argument("--routers", type=int, default=1000)
-    prepare.add_argument("--flows", type=int, default=230_000_000, help="per epoch")
-    prepare.add_argument("--budget", type=int, default=150_000)
+    prepare.add_argument("--flow-scale", type=float, default=1, help="of flows and budgets")
     prepare.add_argument("--epochs", type=int, default=5)
     prepare.add_argument("--epoch-seconds", type=int, default=60)
     prepare.add_argument("--seed", type=int, default=1)
-    collector.set_defaults(run=run_collector)
-    worker.set_defaults(run=run_worker)
+    prepare.add_argument(
+        "--partition-epoch", type=int, help="cut off site 0 just before this epoch ends; from 1"
+    )
+    prepare.add_argument(
+        "--prepare-option", action="append", default=[], help="for testbed-prepare; repeatable"
+    )
+    rehearse.set_defaults(run=rehearse_run)
+    rehearse.add_argument("--output", type=Path, required=True, help="a new directory")
+    rehearse.add_argument("--startup-seconds", type=int, default=60)
     search.set_defaults(run=time_searches)
-    for command in (collector, worker):
-        command.add_argument("--index", type=int, required=True)
-        command.add_argument("--output", type=Path, required=True, help="directory for data")
-    worker.add_argument("--count", type=int, required=True, help="of all workers")
-    worker.add_argument("--host", required=True)
-    for command in (worker, search):
-        command.add_argument("--start-time", type=int, required=True, help="of an epoch; Unix time")
+    search.add_argument("--start-time", type=int, required=True, help="of an epoch; Unix time")
     arguments = parser.parse_args()
     arguments.run(arguments)
 

@@ -167,8 +167,7 @@ void Cluster::apply_fault_state(ProcessId process, const Node& node) {
 }
 
 void Cluster::begin_fault(ProcessId process, FaultKind kind) {
-  if (!nodes_.contains(process)) return;
-  Node& node = nodes_[process];
+  Node& node = nodes_.at(process);
   node.faults.insert(kind);
   if (is_killed(node)) supervisor_.kill_process(std::exchange(node.process_id, 0));
   if (kind == FaultKind::kWipe) wipe_data_directory(node);
@@ -185,8 +184,7 @@ void Cluster::wipe_data_directory(Node& node) {
 }
 
 void Cluster::end_fault(ProcessId process, FaultKind kind) {
-  if (!nodes_.contains(process)) return;
-  Node& node = nodes_[process];
+  Node& node = nodes_.at(process);
   const bool was_killed = is_killed(node);
   node.faults.erase(node.faults.find(kind));
   if (!was_killed || is_killed(node)) return apply_fault_state(process, node);

@@ -43,7 +43,7 @@ class Cluster {
 
   void start_nodes();
 
-  // Faults may overlap. Both ignore a process of another host.
+  // Faults may overlap. `process` must run on this host.
   void begin_fault(ProcessId process, FaultKind kind);
   void end_fault(ProcessId process, FaultKind kind);
 

@@ -21,6 +21,7 @@ void FaultInjector::apply_due_faults(int64_t time_us, uint16_t leader_index) {
     if (fault.span.begin_us > time_us) break;
     if (has_external_partitions_ && is_site_partition(scenario_, fault)) continue;
     if (fault.process == kLeaderProcess) fault.process.index = leader_index;
+    if (!cluster_.get_nodes().contains(fault.process)) continue;
     cluster_.begin_fault(fault.process, fault.kind);
     log_change(fault, "begins");
     active_faults_.emplace(fault.span.end_us, fault);

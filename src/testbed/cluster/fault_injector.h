@@ -6,7 +6,7 @@
 
 namespace flowstitch::testbed {
 
-// Begins and ends the faults of a scenario at their times.
+// Begins and ends the faults of this host's processes at their times.
 class FaultInjector {
  public:
   FaultInjector(const Scenario& scenario, Cluster& cluster, bool has_external_partitions)
