@@ -127,12 +127,13 @@ Deployment make_host_deployment(const Scenario& scenario, const PrepareOptions& 
   return deployment;
 }
 
-// In flows per epoch on the initial routes. A record costs about as much as forwarding a flow.
+// In flows per epoch, over all link states. A record costs about as much as forwarding a flow.
 std::vector<double> estimate_router_loads(const Scenario& scenario) {
-  const RoutePeriod routes({}, scenario.topology);
+  const RouteTimeline timeline(scenario);
   std::vector<double> loads(scenario.topology.get_router_count());
   for (uint32_t index = 0; const Demand& demand : scenario.demands) {
     const RouteSelector selector = {demand.source, demand.target, index++};
+    const RoutePeriod& routes = timeline.get_periods()[index % timeline.get_periods().size()];
     if (!routes.has_route(selector)) continue;
     routes.visit_routers(selector, [&](RouterId router) { loads[router] += demand.flow_count; });
   }
