@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "collector/billing/registry.h"
+#include "common/api/calendar_time.h"
 #include "common/api/time_range.h"
 #include "common/base/error.h"
 #include "common/flow/address.h"
@@ -239,7 +240,10 @@ class RegistrationParser {
     }
     uses_present_time_ |=
         text == "now" || try_parse_duration_us(text.substr(text.starts_with('-') ? 1 : 0));
-    return parse_time_us(text, options_.now_us);
+    const int64_t time_us = parse_time_us(text, options_.now_us);
+    // Databases write a date such as 9999-12-31 for a contract without an end.
+    if (column == kToColumn && time_us == kMaxUnixSeconds * kSecondUs) return std::nullopt;
+    return time_us;
   }
 
   void add_period(const pb::CustomerAssignment& assignment) {

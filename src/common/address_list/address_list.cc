@@ -8,6 +8,7 @@
 
 #include "common/address_list/address_notation.h"
 #include "common/base/error.h"
+#include "common/formats/row_splitter.h"
 #include "common/formats/text.h"
 
 namespace flowstitch {
@@ -68,8 +69,7 @@ std::optional<AddressRange> find_aligned_prefix(const NumericAddress& first,
   return prefix.first == first ? std::optional(prefix) : std::nullopt;
 }
 
-// The IPv4 block that starts at `first`, if `text` is its number of addresses, as in the delegation
-// files of the registries.
+// The aligned IPv4 block that starts at `first`, if `text` is its number of addresses.
 std::optional<AddressRange> find_counted_block(const NumericAddress& first, std::string_view text) {
   const uint32_t count = try_parse_decimal(text).value_or(0);
   const __uint128_t start = convert_to_integer(first);
@@ -90,8 +90,11 @@ bool is_likely_block_size(const NumericAddress& first, const ListCell& cell) {
   if (find_aligned_prefix(first, cell.text) || is_large_address_count(first, cell.text)) {
     return !cell.has_name_word({"port"});
   }
+  const bool is_small_address_count =
+      try_parse_decimal(cell.text) > kIpv4BitCount && find_counted_block(first, cell.text);
   return !cell.is_named() && first.ip_version == 4 &&
-         try_parse_prefix_length(cell.text, 4) >= kMinLikelyPrefixLength;
+         (try_parse_prefix_length(cell.text, 4) >= kMinLikelyPrefixLength ||
+          is_small_address_count);
 }
 
 std::optional<AddressRange> find_two_column_range(const ListCell* first, const ListCell* last) {
@@ -129,7 +132,32 @@ void check_not_hosts_file(ListRow row) {
 
 void visit_rows(const AddressListSource& source, const ListRowHandler& handle_row) {
   const std::string_view text = remove_byte_order_mark(source.text);
-  (is_json_list(text) ? visit_json_rows : visit_text_rows)(text, source.name, handle_row);
+  if (is_json_list(text)) return visit_json_rows(text, source.name, handle_row);
+  if (is_delegation_file(text)) return visit_delegation_rows(text, source.name, handle_row);
+  visit_text_rows(text, source.name, handle_row);
+}
+
+// Passes each row, or only its cell of `column` unless that is empty.
+void visit_column_rows(const AddressListSource& source, const std::string& column,
+                       const ListRowHandler& handle_row) {
+  visit_rows(source, [&](ListRow row) {
+    if (column.empty()) return handle_row(row);
+    const auto cell = std::ranges::find(row, column, &ListCell::column);
+    return handle_row({cell, cell == row.end() ? cell : cell + 1});
+  });
+}
+
+// The column of the first entry, by which the rows before that entry are judged too.
+std::optional<std::string> find_first_address_column(const AddressListSource& source,
+                                                     const std::string& column) {
+  std::optional<std::string> address_column;
+  visit_column_rows(source, column, [&](ListRow row) {
+    if (const CellPointers cells = find_address_cells(row); !cells.empty()) {
+      address_column = cells[0]->column;
+    }
+    return !address_column;
+  });
+  return address_column;
 }
 
 struct BlockSizeColumn {
@@ -171,16 +199,17 @@ BlockSizeColumn find_block_size_column(const AddressListSource& source) {
 // Turns rows into entries.
 class EntryReader {
  public:
-  EntryReader(BlockSizeColumn block_size_column, bool has_next_hops,
+  EntryReader(std::string address_column, BlockSizeColumn block_size_column, bool has_next_hops,
               const ListEntryHandler& handle_entry)
-      : block_size_column_(std::move(block_size_column)),
+      : address_column_(std::move(address_column)),
+        block_size_column_(std::move(block_size_column)),
         has_next_hops_(has_next_hops),
         handle_entry_(handle_entry) {}
 
   void read_row(ListRow row) {
     check_cells(row);
     CellPointers addresses = find_address_cells(row);
-    if (addresses.empty()) return;
+    if (addresses.empty()) return check_skipped_row(row);
     if (has_next_hops_ && addresses.size() == 2 && is_single_address(*addresses[0]) &&
         !is_single_address(*addresses[1])) {
       addresses.erase(addresses.begin());
@@ -200,9 +229,18 @@ class EntryReader {
     for (const ListCell* cell : addresses) handle_entry_(*cell->range, {});
   }
 
-  bool has_entry() const { return address_column_.has_value(); }
-
  private:
+  // A row may leave its address blank, and mention another one in a note.
+  void check_skipped_row(ListRow row) const {
+    if (std::ranges::count(row, address_column_, &ListCell::column) > 0) return;
+    for (const ListCell& cell : row) {
+      if (!find_mentioned_address(cell.text)) continue;
+      throw InputError(
+          "{} in column {} is not an IP address, but mentions an address; correct it, {}",
+          quote_text(cell.text), cell.column, kColumnHint);
+    }
+  }
+
   void check_cells(ListRow row) const {
     check_not_hosts_file(row);
     // The optional fields of a route precede its prefix, so the address column varies.
@@ -219,6 +257,7 @@ class EntryReader {
     const auto size_cell = std::ranges::find_if(row, [&](const ListCell& cell) {
       return &cell != &address && !cell.text.empty() &&
              (is_explicit_length(cell) || cell.has_name_word({"length", "len"}) ||
+              (&cell == &address + 1 && !cell.is_named() && is_spreadsheet_error(cell.text)) ||
               cell.column == block_size_column_.name);
     });
     if (size_cell == row.end() || !is_single_address(address)) {
@@ -254,10 +293,10 @@ class EntryReader {
     handle_entry_(range, other_cells);
   }
 
+  std::string address_column_;  // That of the last entry, or else of the first.
   BlockSizeColumn block_size_column_;
   bool has_next_hops_;
   const ListEntryHandler& handle_entry_;
-  std::optional<std::string> address_column_;  // That of the last entry.
 };
 
 }  // namespace
@@ -267,17 +306,15 @@ void visit_address_list(const AddressListSource& source, const ListEntryHandler&
     throw InputError("{} contains NUL bytes; save it as CSV in UTF-8", source.name);
   }
   const std::string column = normalize_name(source.column);
-  EntryReader reader(column.empty() ? find_block_size_column(source) : BlockSizeColumn(),
+  const std::optional<std::string> address_column = find_first_address_column(source, column);
+  EntryReader reader(address_column.value_or(""),
+                     column.empty() ? find_block_size_column(source) : BlockSizeColumn(),
                      source.has_next_hops, handle_entry);
-  visit_rows(source, [&](ListRow row) {
-    if (!column.empty()) {
-      const auto cell = std::ranges::find(row, column, &ListCell::column);
-      row = {cell, cell == row.end() ? cell : cell + 1};
-    }
+  visit_column_rows(source, column, [&](ListRow row) {
     reader.read_row(row);
     return true;
   });
-  if (!reader.has_entry() && !is_empty_list(remove_byte_order_mark(source.text))) {
+  if (!address_column && !is_empty_list(remove_byte_order_mark(source.text))) {
     throw InputError("{} has no IP address{}", source.name,
                      column.empty() ? "" : " in column " + column);
   }

@@ -1,7 +1,10 @@
 #include "common/address_list/address_notation.h"
 
+#include <absl/strings/ascii.h>
 #include <absl/strings/str_replace.h>
+#include <absl/strings/str_split.h>
 
+#include <algorithm>
 #include <bit>
 #include <charconv>
 #include <string>
@@ -34,6 +37,10 @@ std::optional<NumericAddress> try_parse_single_address(std::string_view text) {
   const std::optional<ParsedIpAddress> parsed = parse_ip_address(text);
   if (!parsed) return std::nullopt;
   return make_numeric_address(parsed->address, parsed->ip_version);
+}
+
+std::string remove_defanging(std::string_view text) {
+  return absl::StrReplaceAll(std::string(text), {{"[.]", "."}, {"[:]", ":"}});
 }
 
 std::optional<AddressRange> try_parse_range_end(const NumericAddress& first,
@@ -76,7 +83,7 @@ std::optional<AddressRange> try_parse_range_notation(std::string_view text) {
   if (text.size() > kMaxNotationBytes) return std::nullopt;
   std::string plain_text;
   if (text.find('[') != kNotFound) {
-    text = plain_text = absl::StrReplaceAll(std::string(text), {{"[.]", "."}, {"[:]", ":"}});
+    text = plain_text = remove_defanging(text);
   }
   const size_t separator = text.find_first_of("/-");
   const std::string_view address_text = trim_spaces(text.substr(0, separator));
@@ -108,6 +115,27 @@ void add_searched_range(const AddressRange& range, std::string_view text,
   ranges.push_back(range);
   const std::optional<AddressRange> ipv4_range = find_mapped_ipv4_range(range);
   if (ipv4_range && text.find('.') != kNotFound) ranges.push_back(*ipv4_range);
+}
+
+std::optional<std::string> find_mentioned_address(std::string_view text) {
+  std::string words = remove_defanging(text);
+  std::ranges::replace_if(
+      words, [](char byte) { return !absl::ascii_isalnum(byte) && byte != '.' && byte != ':'; },
+      ' ');
+  for (const absl::string_view split_word : absl::StrSplit(words, ' ', absl::SkipEmpty())) {
+    const std::string word(split_word);
+    if (word.size() > kMaxNotationBytes || std::ranges::none_of(word, absl::ascii_isdigit))
+      continue;
+    // Colons belong to an IPv6 address, but separate an IPv4 address from a label or a port.
+    std::vector<std::string> candidates = absl::StrSplit(word, ':');
+    candidates.insert(candidates.begin(), word);
+    for (const std::string& candidate : candidates) {
+      if (try_parse_single_address(candidate)) return candidate;
+      const std::string trimmed = candidate.substr(0, candidate.find_last_not_of(".:") + 1);
+      if (try_parse_single_address(trimmed)) return trimmed;
+    }
+  }
+  return std::nullopt;
 }
 
 std::string_view remove_port_suffix(std::string_view text) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <string>
 #include <string_view>
 #include <vector>
 
@@ -26,6 +27,9 @@ void add_searched_range(const AddressRange& range, std::string_view text,
 
 // Removes the port from 192.0.2.1:443 or [2001:db8::1]:443. Returns other text unchanged.
 std::string_view remove_port_suffix(std::string_view text);
+
+// The first address among the words and punctuation of `text`, as in `deny 192.0.2.1;`.
+std::optional<std::string> find_mentioned_address(std::string_view text);
 
 // Accepts 24, /24, 255.255.255.0 and the wildcard mask 0.0.0.255.
 std::optional<uint32_t> try_parse_prefix_length(std::string_view text, uint64_t ip_version);

@@ -25,9 +25,7 @@ constexpr size_t kEncodedIpv4BoundaryBytes = 9;
 std::optional<uint32_t> try_parse_as_number(std::string_view text) {
   if (text.starts_with('{')) text = text.substr(1, text.find_first_of(",}") - 1);
   if (text.starts_with("AS") || text.starts_with("as")) text = trim_spaces(text.substr(2));
-  const size_t end = text.find_first_of("_,");
-  const bool has_thousands_separator = end <= 3 && text[end] == ',' && text.size() == end + 4;
-  return has_thousands_separator ? std::nullopt : try_parse_decimal(text.substr(0, end));
+  return try_parse_decimal(text.substr(0, text.find_first_of("_,")));
 }
 
 AsTable::AsTable(std::vector<AsEntry> entries) {

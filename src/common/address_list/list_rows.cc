@@ -27,22 +27,44 @@ bool has_address(const ListCell& cell) { return cell.range.has_value(); }
 
 bool is_address_text(std::string_view text) { return has_address(ListCell("", text)); }
 
-// Also true for a word of a sentence, such as [192.0.2.1] or 192.0.2.1: with its punctuation.
-bool is_address_word(std::string_view word) {
-  if (is_address_text(word)) return true;
-  word.remove_prefix(word.starts_with('[') ? 1 : 0);
-  return is_address_text(word.substr(0, word.find_last_not_of("]:.") + 1));
-}
-
 bool is_address_column_name(std::string_view text) {
   return ListCell(normalize_name(text), "")
-      .has_name_word(
-          {"ip", "addr", "address", "cidr", "prefix", "network", "subnet", "start", "first"});
+      .has_name_word({"ip", "addr", "address", "cidr", "prefix", "network", "subnet", "start",
+                      "first", "host"});
 }
 
-// False for a title or a sentence, such as a failed download's message.
+// False for a title or a sentence, such as a failed download's `Network error`.
 bool is_short_address_column_name(std::string_view text) {
-  return is_address_column_name(text) && std::ranges::count(trim_spaces(text), ' ') <= 1;
+  const std::vector<std::string> words = absl::StrSplit(std::string(trim_spaces(text)), ' ');
+  const auto is_name_word = [](const std::string& word) {
+    return is_address_column_name(word) ||
+           ListCell(normalize_name(word), "")
+               .has_name_word({"src", "dst", "source", "destination", "ipv4", "ipv6", "range"});
+  };
+  return is_address_column_name(text) && words.size() <= 2 &&
+         std::ranges::all_of(words, is_name_word);
+}
+
+void check_title(std::string_view row) {
+  row = trim_spaces(row);
+  if (row.starts_with(';') || !find_mentioned_address(row)) return;
+  throw InputError(
+      "{} is not an IP address, a prefix or an ascending range, but mentions an address; correct "
+      "the row, or start it with '# '",
+      quote_text(row));
+}
+
+// The offset of a comment from `start` on. A cell such as #REF! after another separator is none.
+size_t find_comment(std::string_view field, size_t start) {
+  size_t mark = field.find('#', start);
+  const auto is_error_cell = [&] {
+    const std::string_view cell =
+        field.substr(mark, field.find_first_of(kFieldSeparators, mark) - mark);
+    return mark > 0 && kFieldSeparators.find(field[mark - 1]) != field.npos &&
+           is_spreadsheet_error(cell);
+  };
+  while (mark != field.npos && is_error_cell()) mark = field.find('#', mark + 1);
+  return std::min(mark, field.find(" //"));
 }
 
 // A spreadsheet may write the prefix length 24 as 24.0 or 2.4E+01.
@@ -81,7 +103,7 @@ class TextRowReader {
   ListCells take_row(std::string_view& text) {
     const std::string_view row_start = text;
     if (text.starts_with(';') && !allows_empty_first_cell(text)) {
-      has_commented_entry_ |= std::ranges::any_of(make_cells(take_fields(text, ';')), has_address);
+      has_commented_entry_ |= std::ranges::any_of(split_cells(text, ';'), has_address);
       return {};
     }
     ListCells cells = take_cells(text);
@@ -99,12 +121,15 @@ class TextRowReader {
     first_address_index_ = address - cells.begin();
     has_several_addresses_ = std::ranges::count_if(cells, has_address) > 1;
     read_header(first_address_index_);
+    checked_row_ = {};
     if (separator_ == ';' && first_address_index_ > 0) check_no_commented_entry();
     text = row_start;
-    return make_cells(take_fields(text, separator_));
+    return split_cells(text, separator_);
   }
 
   bool has_entry() const { return has_entry_; }
+  // After an error in a row above the first entry, the text from that row on. Otherwise empty.
+  std::string_view get_invalid_title() const { return checked_row_; }
 
   // Whether `line`, which starts like a comment, is a row of the table. Throws if it may be both.
   // Call it after the first entry, or after the last row if there is none.
@@ -149,7 +174,7 @@ class TextRowReader {
 
   // Whether the leading semicolon of the first row of `text` follows a cell, and starts no comment.
   bool allows_empty_first_cell(std::string_view text) const {
-    const ListCells cells = make_cells(take_fields(text, ';'));
+    const ListCells cells = split_cells(text, ';');
     if (has_entry_) {
       return separator_ == ';' && (first_address_index_ > 0 || cells.size() <= names_.size());
     }
@@ -162,8 +187,9 @@ class TextRowReader {
     });
   }
 
-  // A comment that follows an address ends the row.
-  ListCells make_cells(const std::vector<std::string>& fields) const {
+  // Removes one row from `text`. A comment that follows an address ends the row.
+  ListCells split_cells(std::string_view& text, char separator) const {
+    const std::vector<std::string> fields = take_fields(text, separator);
     if (fields.size() > kMaxListColumnCount) {
       throw InputError("the row has more than {} fields", kMaxListColumnCount);
     }
@@ -173,7 +199,9 @@ class TextRowReader {
       const size_t index = cells.size();
       const bool is_named = index < names_.size() && !names_[index].empty();
       // In a table, a cell such as #REF! is a value.
-      const size_t comment = std::min(field.find('#', has_columns() ? 1 : 0), field.find(" //"));
+      const bool is_value =
+          has_columns() || (separator != ' ' && index > 0 && is_spreadsheet_error(field));
+      const size_t comment = find_comment(field, is_value ? 1 : 0);
       cells.emplace_back(is_named ? names_[index] : std::to_string(index + 1),
                          field.substr(0, comment));
       follows_address |= has_address(cells.back());
@@ -188,7 +216,7 @@ class TextRowReader {
     if (!has_columns()) separators.append(kFieldSeparators).push_back(' ');
     for (const char separator : separators) {
       std::string_view remaining = text;
-      ListCells cells = make_cells(take_fields(remaining, separator));
+      ListCells cells = split_cells(remaining, separator);
       // Spaces also separate the words of a title, which may mention an address.
       const auto address = std::ranges::find_if(cells, has_address);
       if (address == cells.end() || (separator == ' ' && address != cells.begin())) continue;
@@ -196,28 +224,20 @@ class TextRowReader {
       text = remaining;
       return cells;
     }
-    return make_cells(take_fields(text, text.starts_with(';') ? ';' : separator_));
+    return split_cells(text, text.starts_with(';') ? ';' : separator_);
   }
 
-  // The header is the last row before the first entry that has text in the address column.
+  // The header is the last row before the first entry that has text in the address column. Only a
+  // title above a header that names that column may mention an address.
   void read_header(size_t address_index) {
-    std::string invalid_entry;  // A cell with an address among other words.
     for (; !preamble_.empty(); preamble_.pop_back()) {
+      const std::string_view row = checked_row_ = preamble_.back();
       const std::vector<std::string> fields = take_fields(preamble_.back(), separator_);
+      check_title(row.substr(0, row.size() - preamble_.back().size()));
       if (address_index >= fields.size()) continue;
       const std::string_view text = trim_spaces(fields[address_index]);
       if (text.find_first_not_of("-:=") == std::string_view::npos) continue;
       const bool is_address_name = is_address_column_name(text);
-      if (is_short_address_column_name(text) && !invalid_entry.empty())
-        parse_range_notation(invalid_entry);
-      const std::vector<std::string> words =
-          absl::StrSplit(std::string(text), absl::ByAnyChar(" ,;()"));
-      if (!text.starts_with(';') && std::ranges::any_of(words, is_address_word)) {
-        // Only a title above the header may mention an address.
-        const bool is_entry = is_address_word(words[0]) || (address_index > 0 && !is_address_name);
-        if (is_entry && names_.empty()) parse_range_notation(text);
-        invalid_entry = text;
-      }
       // A host name or a mistyped address is an invalid entry, not a title.
       if (!is_address_name && text.find(' ') == std::string_view::npos &&
           text.find_first_of(".:") < text.size() - 1) {
@@ -227,10 +247,8 @@ class TextRowReader {
         std::ranges::transform(fields, std::back_inserter(names_), normalize_name);
         header_ = preamble_.back();
       }
-      if (is_address_name) {
-        header_ = preamble_.back();  // A row below it that has no address is no header.
-        return;
-      }
+      if (is_address_name) header_ = preamble_.back();  // A row below it is no header.
+      if (is_short_address_column_name(text)) return;
     }
   }
 
@@ -238,6 +256,7 @@ class TextRowReader {
 
   std::vector<std::string_view> preamble_;  // The text from each row before the first entry.
   std::string_view header_;  // The text from the header on, or else from the first of those rows.
+  std::string_view checked_row_;
   std::vector<std::string> names_;
   char separator_ = ',';
   bool has_entry_ = false;
@@ -250,19 +269,21 @@ class TextRowReader {
 void read_text_rows(std::string_view text, std::string_view source_name,
                     const TextRowReader* layout, TextRowReader& reader,
                     const ListRowHandler& handle_row) {
-  for (size_t line_number = 1; !text.empty();) {
-    std::string_view remaining = text;
+  for (std::string_view remaining = text; !remaining.empty();) {
+    const std::string_view row_start = remaining;
     try {
       const std::string_view line = take_line(remaining);
       if (!is_list_comment(line) || (layout != nullptr && layout->is_marked_row(line))) {
-        remaining = text;
+        remaining = row_start;
         if (!handle_row(reader.take_row(remaining))) return;
       }
       if (remaining.empty()) reader.check_end();
     } catch (const InputError& error) {
+      const size_t size = std::max(row_start.size(), reader.get_invalid_title().size());
+      size_t line_number = 1;
+      for (; text.size() > size; ++line_number) take_line(text);
       throw InputError("{}:{}: {}", source_name, line_number, error.what());
     }
-    for (; text.size() > remaining.size(); ++line_number) take_line(text);
   }
 }
 
@@ -285,6 +306,18 @@ bool ListCell::has_name_word(std::initializer_list<std::string_view> words) cons
 bool is_list_comment(std::string_view line) {
   return is_ignored_line(line) || line.starts_with("; ") || line.starts_with('!') ||
          line.starts_with('%') || trim_spaces(line).starts_with("//");
+}
+
+void visit_list_lines(std::string_view text, std::string_view source_name,
+                      const std::function<bool(std::string_view line)>& handle_line) {
+  for (size_t line_number = 1; !text.empty(); ++line_number) {
+    const std::string_view line = take_line(text);
+    try {
+      if (!is_list_comment(line) && !handle_line(line)) return;
+    } catch (const InputError& error) {
+      throw InputError("{}:{}: {}", source_name, line_number, error.what());
+    }
+  }
 }
 
 bool is_empty_list(std::string_view text) {

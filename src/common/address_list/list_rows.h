@@ -28,17 +28,24 @@ using ListRow = std::span<const ListCell>;
 // Returns false if it needs no more rows.
 using ListRowHandler = std::function<bool(ListRow row)>;
 
-// Both throw InputError, and add `source_name` and the line to one from `handle_row`.
+// All throw InputError, and add `source_name` and the line to one from `handle_row`.
 // The first skips comments, titles and the header.
 void visit_text_rows(std::string_view text, std::string_view source_name,
                      const ListRowHandler& handle_row);
-// For JSON or JSON Lines. Each object is a row, and so is each string in an array.
+// For JSON or JSON Lines. Each object is a row, and so is each string or array in an array.
 void visit_json_rows(std::string_view text, std::string_view source_name,
                      const ListRowHandler& handle_row);
+// For a registry's delegation file. Each row has one cell, with the block.
+void visit_delegation_rows(std::string_view text, std::string_view source_name,
+                           const ListRowHandler& handle_row);
+// Passes the lines that are neither empty nor comments, until `handle_line` returns false.
+void visit_list_lines(std::string_view text, std::string_view source_name,
+                      const std::function<bool(std::string_view line)>& handle_line);
 
 // True for `[]`, and for text with nothing but comments, empty rows and a header.
 bool is_empty_list(std::string_view text);
 bool is_json_list(std::string_view text);
+bool is_delegation_file(std::string_view text);
 // Also true for an empty line.
 bool is_list_comment(std::string_view line);
 

@@ -14,6 +14,7 @@ namespace flowstitch {
 namespace {
 
 constexpr size_t kMaxCalendarTextBytes = 64;
+constexpr int64_t kLastCalendarSeconds = 253'402'387'200;  // 9999-12-31 has ended in every zone.
 
 // A space in a format matches any white space, or none.
 constexpr std::array kDateFormats = {"%Y-%m-%d", "%Y/%m/%d",  "%Y.%m.%d", "%d %b %Y", "%d-%b-%Y",
@@ -43,8 +44,8 @@ std::set<absl::Time> list_interpretations(const std::string& text) {
       for (const char* zone_format : {"", " %Ez"}) {
         absl::Time time;
         if (absl::ParseTime(date_format + time_format + zone_format, text, &time, nullptr) &&
-            time >= absl::UnixEpoch() && time <= absl::FromUnixSeconds(kMaxUnixSeconds)) {
-          times.insert(time);
+            time >= absl::UnixEpoch() && time <= absl::FromUnixSeconds(kLastCalendarSeconds)) {
+          times.insert(std::min(time, absl::FromUnixSeconds(kMaxUnixSeconds)));
         }
       }
     }

@@ -109,13 +109,13 @@ void read_node(GmlReader& reader, GraphBuilder& builder) {
 
 GmlEdge read_edge(GmlReader& reader) {
   GmlEdge edge;
-  WeightAttributes weights;
+  GraphAttributes attributes;
   while (const auto entry = reader.read_entry(kElementDepth)) {
     if (entry->key == "source") edge.source_id = entry->value;
     if (entry->key == "target") edge.target_id = entry->value;
-    if (is_weight_attribute(entry->key)) weights.emplace_back(entry->key, entry->value);
+    attributes.emplace_back(entry->key, entry->value);
   }
-  edge.weight = select_edge_weight(std::move(weights));
+  edge.weight = select_edge_weight(std::move(attributes));
   return edge;
 }
 
@@ -131,15 +131,17 @@ GraphBuilder read_graph(GmlReader& reader) {
   if (!find_graph(reader)) throw InputError("expected a graph list");
   GraphBuilder builder;
   std::vector<GmlEdge> edges;
-  bool is_directed = false;
+  EdgeDirection direction = EdgeDirection::kUnstated;
   while (const auto entry = reader.read_entry(kGraphDepth)) {
-    if (entry->key == "directed") is_directed = entry->value == "1";
+    if (entry->key == "directed") {
+      direction = entry->value == "1" ? EdgeDirection::kDirected : EdgeDirection::kUndirected;
+    }
     if (entry->is_list && entry->key == "node") read_node(reader, builder);
     if (entry->is_list && entry->key == "edge") edges.push_back(read_edge(reader));
   }
   if (find_graph(reader)) throw InputError("expected exactly one graph list");
   for (const GmlEdge& edge : edges) {
-    builder.add_edge(edge.source_id, edge.target_id, edge.weight, is_directed);
+    builder.add_edge(edge.source_id, edge.target_id, edge.weight, direction);
   }
   return builder;
 }

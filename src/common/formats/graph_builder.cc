@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cctype>
 #include <cmath>
+#include <map>
 
 #include "common/base/error.h"
 #include "common/formats/number.h"
@@ -20,6 +21,26 @@ void remove_parallel_links(std::vector<Link>& links) {
   const auto repeated = std::ranges::unique(
       links, {}, [](const Link& link) { return std::pair(link.source, link.target); });
   links.erase(repeated.begin(), repeated.end());
+}
+
+// In ascending precedence.
+enum class AttributeKind { kOther, kPossibleWeight, kProtocolMetric, kWeightAlias, kWeight };
+
+AttributeKind classify_attribute(std::string_view name, std::string_view value) {
+  const std::string normalized = normalize_name(name);
+  if (normalized == "weight") return AttributeKind::kWeight;
+  if (normalized == "cost" || normalized == "metric") return AttributeKind::kWeightAlias;
+  const auto has_part = [&](std::initializer_list<std::string_view> parts) {
+    return std::ranges::any_of(
+        parts, [&](std::string_view part) { return normalized.find(part) != std::string::npos; });
+  };
+  const bool is_number = !value.empty() && value.find_first_not_of("0123456789.,") == value.npos;
+  if (!is_number) return AttributeKind::kOther;
+  if (!has_part({"weight", "cost", "metric"})) {
+    return normalized == "label" ? AttributeKind::kPossibleWeight : AttributeKind::kOther;
+  }
+  return has_part({"igp", "ospf", "isis", "is_is"}) ? AttributeKind::kProtocolMetric
+                                                    : AttributeKind::kPossibleWeight;
 }
 
 }  // namespace
@@ -41,8 +62,8 @@ void GraphBuilder::add_node(std::string_view id, std::string_view label) {
 }
 
 void GraphBuilder::add_edge(std::string_view source_id, std::string_view target_id, double weight,
-                            bool is_directed) {
-  edges_.push_back({std::string(source_id), std::string(target_id), weight, weight, is_directed});
+                            EdgeDirection direction) {
+  edges_.push_back({std::string(source_id), std::string(target_id), weight, weight, direction});
 }
 
 void GraphBuilder::add_asymmetric_edge(std::string_view source_id, std::string_view target_id,
@@ -53,6 +74,7 @@ void GraphBuilder::add_asymmetric_edge(std::string_view source_id, std::string_v
 ImportedTopology GraphBuilder::build_topology() const {
   if (nodes_.empty()) throw InputError("the topology has no routers");
   ImportedTopology result;
+  check_unstated_directions();
   assign_names(result);
   merge_edges(result);
   return result;
@@ -79,6 +101,24 @@ void GraphBuilder::assign_names(ImportedTopology& result) const {
   }
 }
 
+void GraphBuilder::check_unstated_directions() const {
+  std::map<std::pair<std::string_view, std::string_view>, double> least_weights;
+  for (const Edge& edge : edges_) {
+    if (edge.direction != EdgeDirection::kUnstated) continue;
+    double& weight =
+        least_weights.try_emplace({edge.source_id, edge.target_id}, edge.weight).first->second;
+    weight = std::min(weight, edge.weight);
+  }
+  for (const auto& [ends, weight] : least_weights) {
+    const auto reverse = least_weights.find({ends.second, ends.first});
+    if (reverse == least_weights.end() || reverse->second == weight) continue;
+    throw InputError(
+        "the edges between {} and {} have the weights {} and {}, and may be two directions or "
+        "parallel links; state whether the graph is directed",
+        quote_text(ends.first), quote_text(ends.second), weight, reverse->second);
+  }
+}
+
 void GraphBuilder::merge_edges(ImportedTopology& result) const {
   const bool has_fraction = std::ranges::any_of(
       edges_, [](const Edge& edge) { return edge.weight != std::floor(edge.weight); });
@@ -93,7 +133,7 @@ void GraphBuilder::merge_edges(ImportedTopology& result) const {
     RouterId target = get_router_id(edge.target_id);
     if (source == target) continue;
     links.push_back({source, target, scale_weight(edge.weight)});
-    if (!edge.is_directed) {
+    if (edge.direction != EdgeDirection::kDirected) {
       links.push_back({target, source, scale_weight(edge.reverse_weight)});
       if (source > target) std::swap(source, target);
     }
@@ -117,15 +157,18 @@ void GraphBuilder::merge_edges(ImportedTopology& result) const {
   std::ranges::sort(links);
 }
 
-bool is_weight_attribute(std::string_view name) {
-  const std::string normalized = normalize_name(name);
-  return normalized == "weight" || normalized == "cost" || normalized == "metric";
-}
-
-double select_edge_weight(WeightAttributes attributes) {
-  const auto is_alias = [](const auto& entry) { return normalize_name(entry.first) != "weight"; };
-  if (!std::ranges::all_of(attributes, is_alias)) std::erase_if(attributes, is_alias);
-  if (attributes.empty()) return 1;
+double select_edge_weight(GraphAttributes attributes) {
+  const auto get_kind = [](const auto& entry) {
+    return classify_attribute(entry.first, entry.second);
+  };
+  AttributeKind best_kind = AttributeKind::kOther;
+  for (const auto& entry : attributes) best_kind = std::max(best_kind, get_kind(entry));
+  if (best_kind == AttributeKind::kOther) return 1;
+  std::erase_if(attributes, [&](const auto& entry) { return get_kind(entry) != best_kind; });
+  if (best_kind == AttributeKind::kPossibleWeight) {
+    throw InputError("an edge has {} {} but no weight; name the routing metric weight",
+                     quote_text(attributes[0].first), attributes[0].second);
+  }
   const auto& [first_name, first_text] = attributes[0];
   const double weight = parse_number(first_text, first_name);
   for (const auto& [name, text] : attributes) {

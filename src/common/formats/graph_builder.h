@@ -12,6 +12,9 @@ namespace flowstitch {
 
 inline constexpr size_t kMaxRouterNameBytes = 200;
 
+// kUnstated is undirected, unless the file lists both directions with different weights.
+enum class EdgeDirection { kDirected, kUndirected, kUnstated };
+
 // Converts the nodes and edges of a graph file to a Topology. Methods throw InputError.
 class GraphBuilder {
  public:
@@ -21,7 +24,7 @@ class GraphBuilder {
 
   // The nodes may be added later. `weight` is finite and not negative.
   void add_edge(std::string_view source_id, std::string_view target_id, double weight,
-                bool is_directed);
+                EdgeDirection direction);
   void add_asymmetric_edge(std::string_view source_id, std::string_view target_id, double weight,
                            double reverse_weight);
 
@@ -37,11 +40,12 @@ class GraphBuilder {
     std::string target_id;
     double weight = 1;
     double reverse_weight = 1;
-    bool is_directed = false;
+    EdgeDirection direction = EdgeDirection::kUndirected;
   };
 
   RouterId get_router_id(const std::string& node_id) const;
   void assign_names(ImportedTopology& result) const;
+  void check_unstated_directions() const;
   void merge_edges(ImportedTopology& result) const;
 
   std::vector<Node> nodes_;
@@ -49,13 +53,11 @@ class GraphBuilder {
   std::vector<Edge> edges_;
 };
 
-// True if an edge attribute with this name holds the routing weight.
-bool is_weight_attribute(std::string_view name);
-// The weight attributes of one edge, as names and values.
-using WeightAttributes = std::vector<std::pair<std::string, std::string>>;
+// The attributes of one node or edge, as names and values.
+using GraphAttributes = std::vector<std::pair<std::string, std::string>>;
 // Returns `weight` if the edge has it, else its `cost` or `metric`, else 1. Throws InputError if
-// the attributes that remain disagree.
-double select_edge_weight(WeightAttributes attributes);
+// the attributes that remain disagree, or instead of returning 1 if another may be the weight.
+double select_edge_weight(GraphAttributes attributes);
 // True if a node attribute with this name holds the router's name.
 bool is_label_attribute(std::string_view name);
 

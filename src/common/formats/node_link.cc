@@ -25,12 +25,28 @@ std::string find_label(const json& node) {
 }
 
 double read_link_weight(const json& edge) {
-  WeightAttributes weights;
+  GraphAttributes attributes;
   for (const auto& [name, value] : edge.items()) {
-    if (!value.is_null() && is_weight_attribute(name))
-      weights.emplace_back(name, format_scalar(value));
+    if (value.is_object()) {
+      for (const auto& [member_name, member] : value.items()) {
+        attributes.emplace_back(name + '.' + member_name, format_scalar(member));
+      }
+    }
+    if (!value.is_null()) attributes.emplace_back(name, format_scalar(value));
   }
-  return select_edge_weight(std::move(weights));
+  return select_edge_weight(std::move(attributes));
+}
+
+// A NetworkGraph of NetJSON lists each direction with its own cost.
+EdgeDirection read_direction(const json& document) {
+  if (!document.contains("directed")) {
+    const bool is_netjson = document.contains("type") && document["type"] == "NetworkGraph";
+    return is_netjson ? EdgeDirection::kDirected : EdgeDirection::kUnstated;
+  }
+  const std::string text = normalize_name(format_scalar(document["directed"]));
+  if (text == "true" || text == "1") return EdgeDirection::kDirected;
+  if (text == "false" || text == "0") return EdgeDirection::kUndirected;
+  throw InputError("\"directed\" is {}, but must be true or false", quote_text(text));
 }
 
 // D3 files identify nodes by their index.
@@ -45,12 +61,12 @@ GraphBuilder convert_graph(const json& document) {
   for (size_t index = 0; index < nodes.size(); ++index) {
     builder.add_node(get_node_id(nodes, index), find_label(nodes[index]));
   }
-  const bool is_directed = document.contains("directed") && document["directed"] == true;
+  const EdgeDirection direction = read_direction(document);
   for (const json& edge :
        get_json_array(document, document.contains("links") ? "links" : "edges")) {
     builder.add_edge(format_scalar(get_json_member(edge, "source")),
                      format_scalar(get_json_member(edge, "target")), read_link_weight(edge),
-                     is_directed);
+                     direction);
   }
   return builder;
 }

@@ -81,8 +81,7 @@ GraphBuilder parse_repetita_graph(std::string_view text) {
   };
   const auto add_edge = [&](const Fields& fields) {
     builder.add_edge(fields[kSourceToken], fields[kTargetToken],
-                     parse_number(fields[kValueToken], "weight"),
-                     /*is_directed=*/true);
+                     parse_number(fields[kValueToken], "weight"), EdgeDirection::kDirected);
   };
   read_sections(text, {{"NODES", 1, add_node}, {"EDGES", kFieldCount, add_edge}});
   return builder;

@@ -15,6 +15,14 @@ TEST_F(RegistrationTest, ReadsCommonHeadersAndDates) {
   EXPECT_NO_THROW(register_table("customer,prefix,id,gateway\nb,11.0.0.0/8,20280203,11.0.0.1\n"));
 }
 
+TEST_F(RegistrationTest, ReadsTheLastCalendarDayAsAnOpenEnd) {
+  register_table(
+      "customer,prefix,from,to\na,10.0.0.0/8,2028-02-03,9999-12-31\n"
+      "b,11.0.0.0/8,2028-02-03,12/31/9999 23:59:59\n");
+  EXPECT_EQ(read_rows("/v1/customers"),
+            "a,10.0.0.0/8,2028-02-03T00:00:00Z,\nb,11.0.0.0/8,2028-02-03T00:00:00Z,\n");
+}
+
 TEST_F(RegistrationTest, NamesTheCauseAndSavesNoRowOfAnInvalidTable) {
   const std::string table = "customer,prefix,from\na,10.0.0.0/8,\n";
   for (const auto& [text, expected_error] : std::vector<std::pair<std::string, std::string>>{

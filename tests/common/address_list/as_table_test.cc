@@ -92,7 +92,14 @@ TEST(AsTableTest, FindsTheOriginInTablesOfRoutes) {
        "::ffff:10.1.0.0/120,64500\n::ffff:0:0/96,7\n",
        R"({"network":"10.1.0.0/24","asn":"AS64500","as_domain":""})",
        R"([{"net":"10.1.0.0/24","asn":64500,"as_size":9},{"net":"10.2.0.0/24","asn":null,"as_size":9}])",
-       "10.1.0.0,10.1.0.255,64500,5\n10.2.0.0,10.2.0.255,,5\n"}) {
+       "10.1.0.0,10.1.0.255,AS64500,5\n10.2.0.0,10.2.0.255,,5\n",
+       "10.3.0.0,10.3.0.255,64501,ZZ,Name\n10.1.0.0,10.1.0.255,64500,ZZ,365\n",
+       "10.3.0.0\t24\t112,456\n10.1.0.0\t24\t64500,64501\n",
+       ("\"167837696\",\"167837951\",\"10.1.0.0/24\",\"64500\",\"Name\"\n"
+        "\"167903232\",\"167903487\",\"10.2.0.0/24\",\"-\",\"-\"\n"),
+       ("TABLE_DUMP2|1799470800|B|192.0.2.1|64496|10.1.0.0/24|64496 {64500,7}|IGP|192.0.2.1|0|0||\n"
+        "TABLE_DUMP2_AP|1799470800|B|192.0.2.2|64500|10.1.0.0/24|9||IGP|192.0.2.2|0|0||\n"
+        "TABLE_DUMP2|01/09/27 08:00:00|B|192.0.2.3|64497|10.1.0.0/24|64497 64511|IGP\n")}) {
     const AsTable table = AsTable::parse_table(text, "table");
     EXPECT_EQ(find_as(table, "10.1.0.1"), 64500) << text;
     EXPECT_EQ(find_as(table, "10.2.0.1"), 0) << text;
@@ -103,9 +110,23 @@ TEST(AsTableTest, FindsTheOriginInTablesOfRoutes) {
                InputError);
 }
 
-TEST(AsTableTest, RefusesTwoColumnsThatMayHoldTheOrigin) {
-  EXPECT_THROW(AsTable::parse_table("prefix,src_as,dst_as\n10.1.0.0/24,1,2\n", "table"),
-               InputError);
+TEST(AsTableTest, RefusesAnUncertainOrigin) {
+  for (const auto& [text, message] : std::initializer_list<std::pair<const char*, const char*>>{
+           {"prefix,src_as,dst_as\n10.1.0.0/24,1,2\n", "table:2: columns src_as and dst_as"},
+           {"10.1.0.0,10.1.0.255,64500,5\n", "table:1: columns 3 and 4 may both"},
+           {"7,10.1.0.0/24,64500\n", "table:1: columns 1 and 3 may both"},
+           {"10.2.0.0/24,,5\n10.1.0.0/24,64500,5\n", "table:2: columns 2 and 3 may both"},
+           {"10.2.0.0/24\t174\n10.1.0.0/24\t64,500\n", "table:2: 64,500 may be one AS number"},
+           {"10.1.0.0\t#DIV/0!\t64500\n10.2.0.0\t24\t64501\n", "table:1: column 2"},
+           {"BGP4MP|1799470800|A|192.0.2.1|64496|10.1.0.0/24|64500|IGP\n", "dump a table"},
+       }) {
+    try {
+      AsTable::parse_table(text, "table");
+      ADD_FAILURE() << text;
+    } catch (const InputError& error) {
+      EXPECT_NE(std::string_view(error.what()).find(message), std::string::npos) << error.what();
+    }
+  }
 }
 
 TEST(AsTableTest, TheSmallestOfPartlyOverlappingRangesDecides) {

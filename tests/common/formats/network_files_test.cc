@@ -71,6 +71,37 @@ TEST_F(NetworkFiles, EveryFormatGivesTheSameTopology) {
   }
 }
 
+TEST_F(NetworkFiles, ReadsTheNamesAndWeightsOfOtherTools) {
+  const Topology expected{{"a", "b"}, {{0, 1, 10}, {1, 0, 80}}};
+  for (const char* text : {
+           R"(<graphml><key id="w" for="node" attr.name="weight"/><graph edgedefault="directed">
+             <node id="a"/><node id="b"/><edge source="a" target="b"><data key="w">10</data></edge>
+             <edge source="b" target="a"><data key="weight">80</data></edge></graph></graphml>)",
+           R"(<graphml><key id="c" for="edge" attr.name="OSPF cost"/><graph edgedefault="directed">
+             <node id="n0"><data key="g"><y:ShapeNode><y:NodeLabel>a</y:NodeLabel></y:ShapeNode>
+             </data></node><node id="b"/><edge source="n0" target="b"><data key="c">10</data></edge>
+             <edge source="b" target="n0"><data key="c">80</data></edge></graph></graphml>)",
+           R"({"type": "NetworkGraph", "nodes": [{"id": "a"}, {"id": "b"}], "links": [
+             {"source": "a", "target": "b", "cost": 10}, {"source": "b", "target": "a", "cost": 80}]})",
+       }) {
+    EXPECT_EQ(import_topology(write_input(text)).topology, expected) << text;
+  }
+}
+
+TEST_F(NetworkFiles, RefusesAnUncertainWeight) {
+  for (const auto& [attributes, message] :
+       std::initializer_list<std::pair<std::string, const char*>>{
+           {R"("te_metric": 5)", "but no weight"},
+           {R"("label": "5")", "but no weight"},
+           {R"("data": {"cost": 5})", "but no weight"},
+           {R"("cost": 10}, {"source": 1, "target": 0, "cost": 80)",
+            "whether the graph is directed"}}) {
+    write_input(R"({"nodes": [{}, {}], "links": [{"source": 0, "target": 1, )" + attributes +
+                "}]}");
+    expect_input_error([&] { import_topology(path_); }, message);
+  }
+}
+
 TEST_F(NetworkFiles, EveryTruncatedGraphFileIsRefused) {
   for (const std::string_view text : {kChainGraphml, kChainGml, kChainRepetita, kChainJson}) {
     const size_t unused_suffix_size = text == kChainRepetita ? 3 : 0;  // The last bandwidth.
