@@ -1,7 +1,6 @@
 #include "cli/command.h"
 #include "testbed/cluster/collection.h"
 #include "testbed/cluster/run_plan.h"
-#include "testbed/generator/scenario_generator.h"
 
 namespace flowstitch {
 namespace {
@@ -126,63 +125,6 @@ void add_collect_command(CLI::App& app) {
   command.callback([options, directories] { testbed::collect_run(*options, *directories); });
 }
 
-void add_generate_command(CLI::App& app) {
-  const auto options = std::make_shared<testbed::GenerateOptions>();
-  CLI::App& command =
-      *app.add_subcommand("generate", "Write a random topology, demands and a scenario");
-  const auto add_number = [&]<typename Number>(const char* name, Number& value, auto minimum,
-                                               auto maximum, const char* description) {
-    auto* option =
-        command.add_option(name, value, description)->check(CLI::Range(minimum, maximum));
-    return value == 0 ? option : option->capture_default_str();
-  };
-  CLI::Option* routers = add_number("--routers", options->router_count, 1, 4000, "Router count");
-  add_number("--flows", options->flow_count, 1, 1'000'000'000, "Flows per epoch")->required();
-  command.add_option("--seed", options->seed, "Random seed")->capture_default_str();
-  command.add_option("--output", options->output_directory, "Output directory")->required();
-  static const std::map<std::string, testbed::TopologyFamily> kFamilies = {
-      {"hierarchy", testbed::TopologyFamily::kHierarchy},
-      {"mesh", testbed::TopologyFamily::kMesh},
-      {"rings", testbed::TopologyFamily::kRings},
-      {"dense", testbed::TopologyFamily::kDense}};
-  const auto set_family = [options](const std::string& name) {
-    options->family = kFamilies.at(name);
-  };
-  command.add_option_function<std::string>("--family", set_family, "Topology family")
-      ->check(CLI::IsMember(kFamilies))
-      ->default_str("hierarchy");
-  command.add_option("--topology", options->topology_path, "Use this topology file")
-      ->excludes("--routers", "--family");
-  add_number("--local-share", options->local_share, 0.0, 1.0,
-             "Share of flows that stay within two links of their ingress");
-  add_number("--skew", options->demand_skew, 0.0, 10.0, "Lognormal sigma of router sizes");
-  add_number("--epoch-seconds", options->epoch_seconds, 1.0, 3600.0,
-             "Default: 4, or up to 60 for a large network");
-  add_number("--epochs", options->epoch_count, 1, 10'000, "Epoch count");
-  add_number("--budget", options->record_budget, 1, 100'000'000,
-             "Records per router and epoch. Default: enough for the demands");
-  add_number("--packets-per-flow", options->mean_packets_per_flow, 1.0, 1000.0, "Mean per epoch");
-  add_number("--link-changes", options->link_change_count, 0, 10'000, "Failures and new weights");
-  add_number("--surges", options->surge_count, 0, 10'000, "Surges from or to one router");
-  add_number("--surge-factor", options->surge_factor, 1.0, 10'000.0, "Factor of each surge");
-  add_number("--max-surge-factor", options->max_surge_factor, 1.0, 10'000.0,
-             "Draw each factor between --surge-factor and this");
-  add_number("--faults", options->fault_count, 0, 10'000, "Random node faults");
-  command
-      .add_option("--assignment-delay-seconds", options->assignment_delay_seconds,
-                  "Least and greatest delay of a version")
-      ->check(CLI::Range(0.0, 3600.0));
-  command.add_flag("--realistic,!--ideal", options->is_realistic,
-                   "With or without link delays, convergence, detours, discards and re-entry");
-  command.callback([options, routers] {
-    if (routers->empty() && options->topology_path.empty())
-      throw CLI::RequiredError("--routers or --topology");
-    testbed::generate_scenario(*options);
-    printf("Wrote %s/scenario.toml\n", options->output_directory.c_str());
-  });
-}
-
-const CommandRegistration kGenerateRegistration("generate", add_generate_command);
 const CommandRegistration kTestbedRegistration("testbed", add_testbed_command);
 const CommandRegistration kPrepareRegistration("testbed-prepare", add_prepare_command);
 const CommandRegistration kWorkerRegistration("testbed-worker", add_worker_command);

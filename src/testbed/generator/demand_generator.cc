@@ -1,7 +1,6 @@
 #include "testbed/generator/demand_generator.h"
 
 #include <cmath>
-#include <numbers>
 #include <utility>
 
 namespace flowstitch::testbed {
@@ -26,10 +25,7 @@ std::vector<std::vector<bool>> find_local_pairs(const Topology& topology) {
 std::vector<Demand> draw_gravity_weights(const std::vector<RouterId>& routers, double skew,
                                          RandomSequence& random) {
   std::vector<double> sizes(routers.size());
-  for (double& size : sizes) {
-    const double radius = std::sqrt(-2 * std::log(1 - random.draw_number()));  // Box-Muller.
-    size = std::exp(skew * radius * std::cos(random.draw_number(0, std::numbers::pi)));
-  }
+  for (double& size : sizes) size = std::exp(random.draw_normal(skew));
   std::vector<Demand> demands;
   for (size_t source = 0; source < routers.size(); ++source) {
     for (size_t target = 0; target < routers.size(); ++target) {

@@ -1,8 +1,11 @@
 // Seekable pseudo-random numbers, which let the generator and the oracle derive the same flow.
 #pragma once
 
+#include <bit>
+#include <cmath>
 #include <cstddef>
 #include <cstdint>
+#include <numbers>
 
 namespace flowstitch::testbed {
 
@@ -30,6 +33,12 @@ constexpr double convert_to_share(uint64_t fraction) {
   return static_cast<double>(static_cast<int64_t>(fraction >> 11)) * 0x1p-53;
 }
 
+// Maps `random` to a log-uniform rank in [0, size), which approximates Zipf's law.
+constexpr uint32_t select_zipf_rank(uint64_t random, uint32_t size) {
+  const uint64_t first_rank = uint64_t{1} << scale_fraction(random, std::bit_width(size));
+  return static_cast<uint32_t>((first_rank | (random & (first_rank - 1))) - 1) % size;
+}
+
 // Unlike the standard distributions, gives the same draws with every standard library.
 class RandomSequence {
  public:
@@ -38,6 +47,11 @@ class RandomSequence {
   size_t draw_index(size_t count) { return scale_fraction(derive_random(seed_, index_++), count); }
   double draw_number(double minimum = 0, double maximum = 1) {
     return minimum + (maximum - minimum) * convert_to_share(derive_random(seed_, index_++));
+  }
+  // Box-Muller, with a mean of 0.
+  double draw_normal(double standard_deviation) {
+    const double radius = std::sqrt(-2 * std::log(1 - draw_number()));
+    return standard_deviation * radius * std::cos(draw_number(0, std::numbers::pi));
   }
 
  private:

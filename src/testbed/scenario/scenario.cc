@@ -55,6 +55,28 @@ std::set<RouterId> Scenario::list_down_routers(size_t epoch_index) const {
   return routers;
 }
 
+std::vector<RouterId> Scenario::list_edge_routers() const {
+  std::vector<bool> edge_flags(topology.get_router_count());
+  for (const Demand& demand : demands) edge_flags[demand.source] = edge_flags[demand.target] = true;
+  std::vector<RouterId> routers;
+  for (RouterId router = 0; router < edge_flags.size(); ++router) {
+    if (edge_flags[router]) routers.push_back(router);
+  }
+  return routers;
+}
+
+std::vector<Demand> Scenario::list_flood_demands(const Flood& flood) const {
+  const std::vector<RouterId> sources =
+      flood.source == kNoRouter ? list_edge_routers() : std::vector{flood.source};
+  std::vector<Demand> result;
+  result.reserve(sources.size());
+  for (const RouterId source : sources) {
+    result.push_back(
+        {source, flood.target, flood.flows_per_second / static_cast<double>(sources.size())});
+  }
+  return result;
+}
+
 int64_t Scenario::get_clock_offset_us(ProcessId process) const {
   if (const auto entry = clock_offsets_us.find(process); entry != clock_offsets_us.end()) {
     return entry->second;

@@ -58,10 +58,13 @@ enum class RandomStream : uint8_t {
   kWaypoints,
   kConvergence,
   kFeed,
-  kPrefixes
+  kPrefixes,
+  kDemandFactors,
+  kFloods
 };
 
 enum class LinkChangeKind : uint8_t { kDown, kUp, kWeight };
+enum class FloodPattern : uint8_t { kSpoofed, kScan };
 enum class FaultKind : uint8_t { kKill, kWipe, kPause, kPartition };
 
 // The values of an event's `kind` key.
@@ -86,14 +89,27 @@ struct Scenario {
     double factor = 1;
   };
 
+  // IPv4 flows of one packet.
+  struct Flood {
+    static constexpr int kMinPrefixLength = 2;
+    // The addresses and ports of a longer prefix are too few to give each flow its own key.
+    static constexpr int kMaxScanPrefixLength = 22;
+
+    TimeSpan span;
+    RouterId source = kNoRouter;  // kNoRouter stands for all edge routers, in equal shares.
+    RouterId target = 0;
+    double flows_per_second = 0;
+    FloodPattern pattern = FloodPattern::kSpoofed;
+    int prefix_length = 32;  // Of the destinations.
+  };
+
   struct Fault {
     TimeSpan span;
     FaultKind kind = FaultKind::kKill;
     ProcessId process;
   };
 
-  // Site i consists of replica i of every shard, controller i and etcd member i. A partition
-  // separates these servers from all other nodes, but not from each other.
+  // Site i consists of replica i of every shard, controller i and etcd member i.
   struct SiteFault {
     TimeSpan span;
     FaultKind kind = FaultKind::kKill;  // Not kWipe.
@@ -113,8 +129,13 @@ struct Scenario {
   double detour_share = 0;
   double discard_share = 0;
   double reentry_share = 0;
-  uint32_t prefix_count = 0;  // If 0, destination addresses are independent of egress routers.
-  std::string capture_path;   // If set, this file's packets replace the synthetic traffic.
+  uint32_t prefix_count = 0;      // If 0, destination addresses are independent of egress routers.
+  double busy_address_share = 0;  // Requires prefix_count.
+  double bidirectional_share = 0;
+  double burstiness = 0;  // This and the next are standard deviations of a logarithm.
+  double drift_per_epoch = 0;
+  uint16_t edge_port_count = 1;  // Of each router.
+  std::string capture_path;      // If set, this file's packets replace the synthetic traffic.
 
   DelayRange assignment_delay;
   DelayRange convergence_delay;
@@ -125,6 +146,7 @@ struct Scenario {
 
   std::vector<LinkChange> link_changes;  // In time order, as are the faults.
   std::vector<Surge> surges;
+  std::vector<Flood> floods;
   std::vector<Fault> faults;
   std::vector<SiteFault> site_faults;
 
@@ -140,6 +162,10 @@ struct Scenario {
   }
   // Those that are killed or paused at some time of the epoch.
   std::set<RouterId> list_down_routers(size_t epoch_index) const;
+  // Those that the demands name, ascending.
+  std::vector<RouterId> list_edge_routers() const;
+  // Each flow_count is per second.
+  std::vector<Demand> list_flood_demands(const Flood& flood) const;
 
   // The bounds that the nodes are given. Without link delays, they keep the default path delay.
   Timing get_timing() const;

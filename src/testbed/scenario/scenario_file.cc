@@ -21,6 +21,9 @@ constexpr double kMaxSeconds = kMaxEpochSeconds * kMaxEpochCount;
 constexpr double kMaxMeanPacketCount = 1000;
 constexpr int64_t kMaxPrefixCount = 1'500'000;
 constexpr double kMaxSurgeFactor = 10'000;
+constexpr double kMaxFloodFlowsPerSecond = 100e6;
+constexpr double kMaxDemandDeviation = 2;
+constexpr int64_t kMaxEdgePortCount = 4096;
 constexpr double kMaxPathDelayMs = 10'000;
 constexpr double kMaxRoutingDelaySeconds = 20;  // Routing history must precede the report deadline.
 constexpr double kMaxClockOffsetMs = 3'600'000;
@@ -80,13 +83,47 @@ Scenario::LinkChange read_link_change(const TableFields& fields, LinkChangeKind 
   return change;
 }
 
+RouterId read_router_pattern(const TableFields& fields, std::string_view key,
+                             const Topology& topology) {
+  return fields.get_string(key) == "*" ? kNoRouter : read_router(fields, key, topology);
+}
+
 Scenario::Surge read_surge(const TableFields& fields, const Topology& topology) {
   fields.check_keys({"at", "kind", "source", "target", "factor", "duration"});
-  const auto read_pattern = [&](std::string_view key) {
-    return fields.get_string(key) == "*" ? kNoRouter : read_router(fields, key, topology);
-  };
-  return {read_span(fields), read_pattern("source"), read_pattern("target"),
+  return {read_span(fields), read_router_pattern(fields, "source", topology),
+          read_router_pattern(fields, "target", topology),
           fields.get_number("factor", 1, kMaxSurgeFactor)};
+}
+
+void read_flood(const TableFields& fields, Scenario& scenario) {
+  fields.check_keys({"at", "kind", "source", "target", "flows_per_second", "duration", "pattern",
+                     "prefix_length"});
+  if (!scenario.capture_path.empty()) {
+    fields.reject_value("kind", "cannot be flood together with `traffic.capture`");
+  }
+  Scenario::Flood flood{read_span(fields), read_router_pattern(fields, "source", scenario.topology),
+                        read_router(fields, "target", scenario.topology),
+                        fields.get_number("flows_per_second", 0, kMaxFloodFlowsPerSecond)};
+  const std::string pattern = fields.has_key("pattern") ? fields.get_string("pattern") : "spoofed";
+  int max_prefix_length = flood.prefix_length;
+  if (pattern == "scan") {
+    flood.pattern = FloodPattern::kScan;
+    flood.prefix_length = Scenario::Flood::kMinPrefixLength;
+    max_prefix_length = Scenario::Flood::kMaxScanPrefixLength;
+  } else if (pattern != "spoofed") {
+    fields.reject_value("pattern", "must be spoofed or scan");
+  }
+  if (fields.has_key("prefix_length")) {
+    flood.prefix_length = static_cast<int>(
+        fields.get_integer("prefix_length", Scenario::Flood::kMinPrefixLength, max_prefix_length));
+  }
+  // Traffic enters and leaves at edge routers only, so the flood's routers become such.
+  const std::vector<RouterId> edge_routers = scenario.list_edge_routers();
+  for (const RouterId router : std::set{flood.source, flood.target}) {
+    if (router == kNoRouter || std::ranges::binary_search(edge_routers, router)) continue;
+    scenario.demands.push_back({router, router, 0});
+  }
+  scenario.floods.push_back(flood);
 }
 
 void read_fault(const TableFields& fields, FaultKind kind, Scenario& scenario) {
@@ -108,6 +145,7 @@ void read_fault(const TableFields& fields, FaultKind kind, Scenario& scenario) {
 
 void read_event(const TableFields& fields, Scenario& scenario) {
   const std::string name = fields.get_string("kind");
+  if (name == "flood") return read_flood(fields, scenario);
   if (name == "surge") return scenario.surges.push_back(read_surge(fields, scenario.topology));
   for (const auto kind : {LinkChangeKind::kDown, LinkChangeKind::kUp, LinkChangeKind::kWeight}) {
     if (name != get_kind_name(kind)) continue;
@@ -119,12 +157,15 @@ void read_event(const TableFields& fields, Scenario& scenario) {
     return read_fault(fields, kind, scenario);
   }
   fields.reject_value(
-      "kind", "must be link_down, link_up, link_weight, surge, kill, wipe, pause or partition");
+      "kind",
+      "must be link_down, link_up, link_weight, surge, flood, kill, wipe, pause or partition");
 }
 
 void read_traffic(const TableFields& fields, Scenario& scenario) {
   fields.check_keys({"ipv6_share", "long_lived_share", "mean_packets_per_flow", "detour_share",
-                     "discard_share", "reentry_share", "prefix_count", "capture"});
+                     "discard_share", "reentry_share", "prefix_count", "busy_address_share",
+                     "bidirectional_share", "burstiness", "drift_per_epoch", "edge_port_count",
+                     "capture"});
   scenario.ipv6_share = fields.get_number("ipv6_share", 0, 1, scenario.ipv6_share);
   scenario.long_lived_share =
       fields.get_number("long_lived_share", 0, 1, scenario.long_lived_share);
@@ -136,6 +177,17 @@ void read_traffic(const TableFields& fields, Scenario& scenario) {
   if (fields.has_key("prefix_count")) {
     scenario.prefix_count =
         static_cast<uint32_t>(fields.get_integer("prefix_count", 0, kMaxPrefixCount));
+  }
+  scenario.busy_address_share = fields.get_number("busy_address_share", 0, 1, 0);
+  if (scenario.busy_address_share > 0 && scenario.prefix_count == 0) {
+    fields.reject_value("busy_address_share", "requires `prefix_count`");
+  }
+  scenario.bidirectional_share = fields.get_number("bidirectional_share", 0, 1, 0);
+  scenario.burstiness = fields.get_number("burstiness", 0, kMaxDemandDeviation, 0);
+  scenario.drift_per_epoch = fields.get_number("drift_per_epoch", 0, kMaxDemandDeviation, 0);
+  if (fields.has_key("edge_port_count")) {
+    scenario.edge_port_count =
+        static_cast<uint16_t>(fields.get_integer("edge_port_count", 1, kMaxEdgePortCount));
   }
   if (fields.has_key("capture")) scenario.capture_path = fields.get_path("capture");
 }

@@ -1,1 +1,1 @@
-add_module(MODULES router/capture testbed/scenario PACKAGES absl_flat_hash_map)
+add_module(MODULES router/capture router/memory testbed/scenario PACKAGES absl_flat_hash_map)

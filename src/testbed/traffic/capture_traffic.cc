@@ -33,7 +33,9 @@ class CaptureTraffic final : public Traffic {
 
   TrafficFlow get_flow(uint64_t flow_id) const override {
     const uint64_t random = derive_random(scenario_.seed, flow_id);
-    return {flow_id, sampler_.select_route(random, static_cast<uint32_t>(random)), true};
+    return {flow_id,
+            sampler_.select_route(sampler_.draw_column(random), static_cast<uint32_t>(random)),
+            true};
   }
 
   FlowKey get_key(uint64_t flow_id) const override { return flows_[flow_id].key; }
@@ -91,9 +93,9 @@ class CaptureTraffic final : public Traffic {
       for (; index_ < traffic_.frames_.size() && traffic_.get_time_us(index_) < end_us_; ++index_) {
         const Frame& frame = traffic_.frames_[index_];
         if (frame.flow_id % lane_count_ != lane_index_) continue;
-        const router::Packet packet = {traffic_.get_time_us(index_),
-                                       &traffic_.data_[frame.data_offset], frame.size,
-                                       frame.link_type};
+        router::Packet packet = {traffic_.get_time_us(index_), &traffic_.data_[frame.data_offset],
+                                 frame.size, frame.link_type};
+        packet.input_port = packet.output_port = kFirstEdgePort;
         const RouteSelector selector = traffic_.get_flow(frame.flow_id).selector;
         consume({&packet, 1}, {&selector, 1});
       }

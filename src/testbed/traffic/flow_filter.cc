@@ -11,7 +11,7 @@ FlowFilter::FlowFilter(const GroundTruth& truth, std::span<const RouterId> local
     : table_(truth.get_routes().get_table()),
       forwarding_(truth.get_forwarding()),
       local_flags_(table_.get_router_count()),
-      flags_(local_flags_.size() * local_flags_.size()) {
+      flags_(local_flags_.size() * local_flags_.size() * kFlagBitCount / 8 + 1) {
   for (const RouterId router : local_routers) local_flags_[router] = 1;
   std::vector<std::vector<RouterId>> previous_hops(local_flags_.size());
   for (RouterId target = 0; target < local_flags_.size(); ++target) {
@@ -30,7 +30,7 @@ FlowFilter::FlowFilter(const GroundTruth& truth, std::span<const RouterId> local
 // `previous_hops` is scratch memory with one element per router.
 void FlowFilter::compute_flags(RouterId target, std::vector<std::vector<RouterId>>& previous_hops) {
   const size_t router_count = local_flags_.size();
-  const std::span<uint8_t> flags = std::span(flags_).subspan(target * router_count, router_count);
+  std::vector<uint8_t> flags(router_count);
   for (std::vector<RouterId>& routers : previous_hops) routers.clear();
   std::vector<RouterId> pending_routers;
   for (RouterId router = 0; router < router_count; ++router) {
@@ -51,6 +51,10 @@ void FlowFilter::compute_flags(RouterId target, std::vector<std::vector<RouterId
       if ((flags[router] & ~flags[previous]) != 0) pending_routers.push_back(previous);
       flags[previous] |= flags[router];
     }
+  }
+  for (RouterId router = 0; router < router_count; ++router) {
+    const size_t index = get_flag_index(router, target);
+    flags_[index / 8] |= flags[router] << index % 8;
   }
 }
 

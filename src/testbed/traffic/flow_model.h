@@ -2,10 +2,11 @@
 #pragma once
 
 #include <algorithm>
+#include <optional>
 #include <vector>
 
 #include "testbed/scenario/scenario.h"
-#include "testbed/traffic/pair_sampler.h"
+#include "testbed/traffic/demand_model.h"
 
 namespace flowstitch::testbed {
 
@@ -29,7 +30,9 @@ struct PacketTrain {
 
 class FlowModel {
  public:
-  // Flows with consecutive ids that share a first epoch and a distribution of pairs.
+  // Flows with consecutive ids that share a first epoch and a distribution of pairs. A connection
+  // is one flow, or in a bidirectional cohort a request and the response with the next id. The ids
+  // of a cohort's connections are consecutive from first_id.
   struct Cohort {
     uint64_t first_id = 0;
     uint64_t end_id = 0;
@@ -38,6 +41,20 @@ class FlowModel {
     size_t sampler_index = 0;
     double survival_share = 0;    // Of the flows in one epoch, the share that is in the next.
     bool is_preexisting = false;  // The flows started before the run; start_span is unused.
+    bool is_bidirectional = false;
+    size_t surge_number = 0;  // From 1, or 0 if the flows are not of a surge.
+    std::optional<size_t> flood_index;
+    double steps_per_connection = 0;  // Time steps of the SourceFactors.
+
+    uint64_t get_connection_id(uint64_t flow_id) const {
+      return first_id + ((flow_id - first_id) >> int{is_bidirectional});
+    }
+    uint64_t get_first_flow_id(uint64_t connection_id) const {
+      return first_id + ((connection_id - first_id) << int{is_bidirectional});
+    }
+    bool is_response(uint64_t flow_id) const {
+      return ((flow_id - first_id) & uint64_t{is_bidirectional}) != 0;
+    }
   };
 
   // `scenario` must outlive the model. Throws InputError if it has too many flows.
@@ -50,22 +67,33 @@ class FlowModel {
     return *std::ranges::upper_bound(cohorts_, flow_id, {}, &Cohort::end_id);
   }
 
-  const std::vector<PairSampler>& get_samplers() const { return samplers_; }
+  size_t get_sampler_count() const { return samplers_.size(); }
+  const PairSampler& get_sampler(const Cohort& cohort) const {
+    return samplers_[cohort.sampler_index];
+  }
 
-  // The argument of PairSampler::select_route, which is linear in the id modulo 2^64.
-  uint64_t get_pair_fraction(uint64_t flow_id) const {
-    return (flow_id + seed_) * kGoldenRatioFraction;
+  // Selects the pair of the connection's first flow.
+  PairSampler::Draw draw_column(const Cohort& cohort, uint64_t connection_id) const {
+    const size_t epoch_number = cohort.is_preexisting ? 0 : cohort.epoch_index + 1;
+    const auto step = static_cast<int64_t>(
+        static_cast<double>(static_cast<int64_t>(connection_id - cohort.first_id)) *
+        cohort.steps_per_connection);
+    return get_sampler(cohort).draw_column(
+        get_pair_fraction(connection_id),
+        epoch_number % kMaxDemandEpochCount * kDemandStepsPerEpoch + step);
   }
   uint32_t get_ecmp_hash(uint64_t flow_id) const {
     return static_cast<uint32_t>(mix_bits(get_pair_fraction(flow_id)));
   }
-  // The first id of the cohort that starts at `time_us` or later, or end_id.
+  // The first connection of the cohort that starts at `time_us` or later, or the end of their ids.
   uint64_t find_first_start(const Cohort& cohort, int64_t time_us) const;
 
   // In these methods, `cohort` must contain `flow_id`.
   RouteSelector select_route(const Cohort& cohort, uint64_t flow_id) const {
-    return samplers_[cohort.sampler_index].select_route(get_pair_fraction(flow_id),
-                                                        get_ecmp_hash(flow_id));
+    RouteSelector selector = get_sampler(cohort).select_route(
+        draw_column(cohort, cohort.get_connection_id(flow_id)), get_ecmp_hash(flow_id));
+    if (cohort.is_response(flow_id)) std::swap(selector.source, selector.target);
+    return selector;
   }
   int64_t get_start_us(const Cohort& cohort, uint64_t flow_id) const;
   bool is_active(const Cohort& cohort, uint64_t flow_id, size_t epoch_index) const;
@@ -73,13 +101,17 @@ class FlowModel {
   PacketTrain make_train(const Cohort& cohort, uint64_t flow_id, size_t epoch_index) const;
 
  private:
+  uint64_t get_pair_fraction(uint64_t id) const { return (id + seed_) * kGoldenRatioFraction; }
+  void add_samplers();
+  void add_demand_cohorts(Cohort cohort, double demand_share);
+  void add_event_cohorts(size_t epoch_index);
   void add_cohort(Cohort cohort, double flow_count);
 
   const Scenario& scenario_;
   uint64_t seed_;
   double multi_packet_share_;
   std::vector<uint32_t> packet_counts_;  // Quantiles, descending.
-  std::vector<PairSampler> samplers_;    // All demands, then those of each surge.
+  std::vector<PairSampler> samplers_;    // One-way flows, connections, each surge, each flood.
   std::vector<Cohort> cohorts_;
   double exact_flow_count_ = 0;
 };

@@ -1,3 +1,4 @@
+// The loops over flows have no branch on a flow, so that their cache misses overlap.
 #include "testbed/traffic/flow_scanner.h"
 
 #include <utility>
@@ -5,59 +6,91 @@
 namespace flowstitch::testbed {
 
 FlowScanner::FlowScanner(const FlowModel& model, const FlowFilter* filter)
-    : model_(model), filter_(filter), flow_ids_(kMaxScanCount), candidates_(kMaxScanCount) {
+    : model_(model),
+      filter_(filter),
+      bitmaps_(model.get_sampler_count()),
+      connections_(kMaxScanCount),
+      candidates_(2 * kMaxScanCount) {
   if (filter == nullptr) return;
-  for (const PairSampler& sampler : model.get_samplers()) {
-    std::vector<ColumnBits>& bitmap = bitmaps_.emplace_back();
-    for (size_t column = 0; column < sampler.get_column_count(); ++column) {
-      for (const auto& [source, target] : sampler.get_column_pairs(column)) {
-        const FlowFilter::PairScope scope = filter->get_pair_scope(source, target);
-        if (scope == FlowFilter::PairScope::kNone) continue;
-        bitmap.resize(sampler.get_column_count() / 64 + 1);
-        const uint64_t bit = uint64_t{1} << column % 64;
-        bitmap[column / 64].has_candidates |= bit;
-        if (scope == FlowFilter::PairScope::kAll) bitmap[column / 64].has_routed_candidates |= bit;
-      }
+  std::vector<bool> computed_flags(bitmaps_.size());
+  for (const FlowModel::Cohort& cohort : model.get_cohorts()) {
+    if (computed_flags[cohort.sampler_index]) continue;
+    computed_flags[cohort.sampler_index] = true;
+    bitmaps_[cohort.sampler_index] = compute_bitmap(cohort);
+  }
+}
+
+std::vector<FlowScanner::ColumnBits> FlowScanner::compute_bitmap(
+    const FlowModel::Cohort& cohort) const {
+  const PairSampler& sampler = model_.get_sampler(cohort);
+  std::vector<ColumnBits> bitmap;
+  for (size_t column = 0; column < sampler.get_column_count(); ++column) {
+    auto scope = FlowFilter::PairScope::kNone;
+    for (const auto& [source, target] : sampler.get_column_pairs(column)) {
+      scope = std::max(scope, filter_->get_pair_scope(source, target));
+      if (cohort.is_bidirectional) scope = std::max(scope, filter_->get_pair_scope(target, source));
     }
+    if (scope == FlowFilter::PairScope::kNone) continue;
+    bitmap.resize(sampler.get_column_count() / 64 + 1);
+    const uint64_t bit = uint64_t{1} << column % 64;
+    bitmap[column / 64].has_candidates |= bit;
+    if (scope == FlowFilter::PairScope::kAll) bitmap[column / 64].has_routed_candidates |= bit;
   }
+  return bitmap;
 }
 
-// Leaves the ids that pass at the start of flow_ids_ and returns their count. The loops have no
-// branch on a flow.
-size_t FlowScanner::filter_flow_ids(const FlowModel::Cohort& cohort, uint64_t first_id,
-                                    size_t count, size_t stride) {
+// Moves those of the first `count` of connections_ that pass to its start, and returns their count.
+size_t FlowScanner::filter_connections(const FlowModel::Cohort& cohort, size_t count) {
   const ColumnBits* bitmap = bitmaps_[cohort.sampler_index].data();
-  const size_t column_count = model_.get_samplers()[cohort.sampler_index].get_column_count();
-  uint64_t* flow_ids = flow_ids_.data();
-  uint64_t fraction = model_.get_pair_fraction(first_id);
-  const uint64_t fraction_step = model_.get_pair_fraction(first_id + stride) - fraction;
-  size_t kept_count = 0;
-  for (uint64_t id = first_id; count > 0; --count, id += stride, fraction += fraction_step) {
-    const size_t column = scale_fraction(fraction, column_count);
-    flow_ids[kept_count] = id;
-    kept_count += bitmap[column / 64].has_candidates >> column % 64 & 1;
+  ScannedConnection* connections = connections_.data();
+  for (const ScannedConnection connection : std::span(connections, std::exchange(count, 0))) {
+    const uint32_t column = connection.draw.column;
+    connections[count] = connection;
+    count += bitmap[column / 64].has_candidates >> column % 64 & 1;
   }
-  for (const uint64_t flow_id : std::span(flow_ids, std::exchange(kept_count, 0))) {
-    const size_t column = scale_fraction(model_.get_pair_fraction(flow_id), column_count);
-    const auto has_detour = uint64_t{filter_->has_detour(model_.get_ecmp_hash(flow_id))};
-    flow_ids[kept_count] = flow_id;
-    kept_count += (bitmap[column / 64].has_routed_candidates >> column % 64 | has_detour) & 1;
+  for (const ScannedConnection connection : std::span(connections, std::exchange(count, 0))) {
+    const uint32_t column = connection.draw.column;
+    const uint64_t flow_id = cohort.get_first_flow_id(connection.id);
+    uint64_t passes = bitmap[column / 64].has_routed_candidates >> column % 64;
+    passes |= uint64_t{filter_->has_detour(model_.get_ecmp_hash(flow_id))};
+    if (cohort.is_bidirectional) {
+      passes |= uint64_t{filter_->has_detour(model_.get_ecmp_hash(flow_id + 1))};
+    }
+    connections[count] = connection;
+    count += passes & 1;
   }
-  return kept_count;
+  return count;
 }
 
-std::span<const FlowScanner::Candidate> FlowScanner::scan_flows(const FlowModel::Cohort& cohort,
-                                                                uint64_t first_id, size_t count,
-                                                                size_t stride) {
-  if (filter_ != nullptr) {
-    count = filter_flow_ids(cohort, first_id, count, stride);
-  } else {
-    for (size_t index = 0; index < count; ++index) flow_ids_[index] = first_id + index * stride;
+// The same for candidates_, whose exact pairs are known.
+size_t FlowScanner::filter_candidates(size_t count) {
+  Candidate* candidates = candidates_.data();
+  for (const Candidate candidate : std::span(candidates, std::exchange(count, 0))) {
+    candidates[count] = candidate;
+    count += filter_->may_pass_in_any_period(candidate.selector);
   }
+  return count;
+}
+
+std::span<const FlowScanner::Candidate> FlowScanner::scan_connections(
+    const FlowModel::Cohort& cohort, uint64_t first_id, size_t count, size_t stride) {
   for (size_t index = 0; index < count; ++index) {
-    candidates_[index] = {flow_ids_[index], model_.select_route(cohort, flow_ids_[index])};
+    const uint64_t id = first_id + index * stride;
+    connections_[index] = {id, model_.draw_column(cohort, id)};
   }
-  return {candidates_.data(), count};
+  if (filter_ != nullptr) count = filter_connections(cohort, count);
+  const PairSampler& sampler = model_.get_sampler(cohort);
+  const std::span connections(connections_.data(), std::exchange(count, 0));
+  for (const ScannedConnection& connection : connections) sampler.prefetch_column(connection.draw);
+  for (const auto& [connection_id, draw] : connections) {
+    const uint64_t flow_id = cohort.get_first_flow_id(connection_id);
+    const RouteSelector selector = sampler.select_route(draw, model_.get_ecmp_hash(flow_id));
+    candidates_[count++] = {flow_id, selector};
+    if (!cohort.is_bidirectional) continue;
+    candidates_[count++] = {flow_id + 1,
+                            {selector.target, selector.source, model_.get_ecmp_hash(flow_id + 1)}};
+  }
+  return {candidates_.data(), filter_ != nullptr ? filter_candidates(count) : count};
 }
 
 }  // namespace flowstitch::testbed

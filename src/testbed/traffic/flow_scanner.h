@@ -8,11 +8,11 @@
 
 namespace flowstitch::testbed {
 
-// Finds the flows whose pairs may pass a worker's routers. Another flow costs a multiplication and
-// a lookup in a bitmap that fits the CPU cache.
+// Finds the flows whose pairs may pass a worker's routers. Another connection costs a few
+// multiplications and a lookup in a bitmap that fits the CPU cache.
 class FlowScanner {
  public:
-  static constexpr size_t kMaxScanCount = 2048;
+  static constexpr size_t kMaxScanCount = 1024;
 
   struct Candidate {
     uint64_t flow_id = 0;
@@ -26,10 +26,10 @@ class FlowScanner {
     return filter_ == nullptr || !bitmaps_[cohort.sampler_index].empty();
   }
 
-  // Scans `count` flows of `cohort` from `first_id` on, whose ids are `stride` apart. Requires
-  // has_candidates and count <= kMaxScanCount. The result is valid until the next call.
-  std::span<const Candidate> scan_flows(const FlowModel::Cohort& cohort, uint64_t first_id,
-                                        size_t count, size_t stride);
+  // Scans `count` connections of `cohort` from `first_id` on, whose ids are `stride` apart.
+  // Requires has_candidates and count <= kMaxScanCount. The result is valid until the next call.
+  std::span<const Candidate> scan_connections(const FlowModel::Cohort& cohort, uint64_t first_id,
+                                              size_t count, size_t stride);
 
  private:
   // One bit for each of 64 columns of a PairSampler.
@@ -38,13 +38,19 @@ class FlowScanner {
     uint64_t has_routed_candidates = 0;  // Not only detours.
   };
 
-  size_t filter_flow_ids(const FlowModel::Cohort& cohort, uint64_t first_id, size_t count,
-                         size_t stride);
+  struct ScannedConnection {
+    uint64_t id = 0;
+    PairSampler::Draw draw;
+  };
+
+  std::vector<ColumnBits> compute_bitmap(const FlowModel::Cohort& cohort) const;
+  size_t filter_connections(const FlowModel::Cohort& cohort, size_t count);
+  size_t filter_candidates(size_t count);
 
   const FlowModel& model_;
   const FlowFilter* filter_;
   std::vector<std::vector<ColumnBits>> bitmaps_;  // By sampler. Empty if no bit is set.
-  std::vector<uint64_t> flow_ids_;
+  std::vector<ScannedConnection> connections_;
   std::vector<Candidate> candidates_;
 };
 

@@ -18,13 +18,10 @@ constexpr size_t kEgressesPerSharedPool = 3;
 constexpr double kMovedPrefixSharePerEpoch = 0.002;
 constexpr uint32_t kIdlePrefixesPerEgress = 64;
 constexpr uint32_t kPrefixesPerSurge = 4;
+constexpr double kAnycastShare = 0.25;  // Of the flows to busy addresses.
+constexpr uint32_t kAnycastAddressCount = 1023;
+constexpr uint32_t kBusyAddressesPerEgress = 255;
 constexpr uint32_t kPrefixNumberMask = (1U << 21) - 1;
-
-// Ranks are log-uniform in [0, size), which approximates Zipf's law.
-uint32_t draw_prefix_rank(uint64_t random, uint32_t size) {
-  const uint64_t first_rank = uint64_t{1} << scale_fraction(random, std::bit_width(size));
-  return static_cast<uint32_t>((first_rank | (random & (first_rank - 1))) - 1) % size;
-}
 
 }  // namespace
 
@@ -62,26 +59,54 @@ PrefixModel::PrefixModel(const Scenario& scenario)
           .idle = allocate_pool(kIdlePrefixesPerEgress)};
     }
   }
+  anycast_pool_ = allocate_pool(kAnycastAddressCount);
   for (size_t index = 0; (index ^ 1) < egresses.size() && index < egresses.size(); ++index) {
     pools_[egresses[index]].partner = pools_[egresses[index ^ 1]].own;
   }
 }
 
-Destination PrefixModel::select_destination(const FlowModel::Cohort& cohort, uint64_t flow_id,
+Destination PrefixModel::select_destination(const FlowModel::Cohort& cohort, uint64_t connection_id,
                                             RouterId egress) const {
-  const EgressPools& pools = pools_[egress];
-  const uint64_t random = derive_random(seed_, flow_id);
-  const uint64_t rank_random = mix_bits(random);
-  if (cohort.sampler_index % 2 == 1) {  // Every second surge.
+  const uint64_t random = derive_random(seed_, connection_id);
+  if (cohort.surge_number % 2 == 1) {  // Every second surge.
+    const PrefixPool& idle = pools_[egress].idle;
     const size_t rank =
-        cohort.sampler_index / 2 * kPrefixesPerSurge + rank_random % kPrefixesPerSurge;
-    return make_destination(pools.idle.first_number + rank % pools.idle.size, random, true);
+        cohort.surge_number / 2 * kPrefixesPerSurge + mix_bits(random) % kPrefixesPerSurge;
+    return make_destination(idle.first_number + rank % idle.size, random, true);
   }
+  const double busy_rank = convert_to_share(random << 16);
+  if (busy_rank >= scenario_.busy_address_share) {
+    return select_routed_destination(cohort.epoch_index, random, egress);
+  }
+  if (busy_rank < scenario_.busy_address_share * kAnycastShare) {
+    const uint32_t rank = select_zipf_rank(mix_bits(random), anycast_pool_.size);
+    return make_destination(anycast_pool_.first_number + rank, derive_random(seed_ + 3, rank),
+                            false);
+  }
+  const uint32_t rank = select_zipf_rank(mix_bits(random), kBusyAddressesPerEgress);
+  return select_routed_destination(
+      cohort.epoch_index, derive_random(seed_ + 4, egress * kBusyAddressesPerEgress + rank),
+      egress);
+}
+
+std::optional<Destination> PrefixModel::select_victim(uint64_t seed, RouterId egress) const {
+  constexpr size_t kMaxAttemptCount = 100;
+  for (size_t index = 0; index < kMaxAttemptCount && pools_[egress].own.size > 0; ++index) {
+    const Destination victim = select_routed_destination(0, derive_random(seed, index), egress);
+    if (victim.has_one_egress && !victim.is_ipv6) return victim;
+  }
+  return std::nullopt;
+}
+
+Destination PrefixModel::select_routed_destination(size_t epoch_index, uint64_t random,
+                                                   RouterId egress) const {
+  const EgressPools& pools = pools_[egress];
+  const uint64_t rank_random = mix_bits(random);
   if (convert_to_share(random) < kMultiEgressShare) {
-    const uint32_t rank = draw_prefix_rank(rank_random, pools.shared.size);
+    const uint32_t rank = select_zipf_rank(rank_random, pools.shared.size);
     return make_destination(pools.shared.first_number + rank, random, false);
   }
-  const uint32_t rank = draw_prefix_rank(rank_random, pools.own.size);
+  const uint32_t rank = select_zipf_rank(rank_random, pools.own.size);
   if (rank >= pools.partner.size) {
     return make_destination(pools.own.first_number + rank, random, true);
   }
@@ -89,7 +114,7 @@ Destination PrefixModel::select_destination(const FlowModel::Cohort& cohort, uin
   const uint32_t pair_number = std::min(pools.own.first_number, pools.partner.first_number) + rank;
   const auto last_unmoved_epoch = static_cast<size_t>(
       convert_to_share(derive_random(seed_ + 1, pair_number)) / kMovedPrefixSharePerEpoch);
-  const PrefixPool& pool = cohort.epoch_index > last_unmoved_epoch ? pools.partner : pools.own;
+  const PrefixPool& pool = epoch_index > last_unmoved_epoch ? pools.partner : pools.own;
   return make_destination(pool.first_number + rank, random,
                           last_unmoved_epoch + 1 >= scenario_.epoch_count);
 }

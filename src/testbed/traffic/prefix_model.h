@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 #include "common/flow/record.h"
@@ -20,9 +21,12 @@ class PrefixModel {
   // `scenario` must outlive the model.
   explicit PrefixModel(const Scenario& scenario);
 
-  // `cohort` must contain `flow_id`, and a demand must have `egress` as its target.
-  Destination select_destination(const FlowModel::Cohort& cohort, uint64_t flow_id,
+  // `cohort` must contain the connection, and a demand must have `egress` as its target.
+  Destination select_destination(const FlowModel::Cohort& cohort, uint64_t connection_id,
                                  RouterId egress) const;
+  // An IPv4 address in a prefix that has other traffic and leaves only at `egress`, if it finds
+  // one.
+  std::optional<Destination> select_victim(uint64_t seed, RouterId egress) const;
 
  private:
   // Prefixes with consecutive numbers, by descending traffic.
@@ -38,11 +42,13 @@ class PrefixModel {
     PrefixPool idle;     // Only surges use it.
   };
 
+  Destination select_routed_destination(size_t epoch_index, uint64_t random, RouterId egress) const;
   Destination make_destination(uint32_t prefix_number, uint64_t random, bool has_one_egress) const;
 
   const Scenario& scenario_;
   uint64_t seed_;
   std::vector<EgressPools> pools_;  // Indexed by RouterId.
+  PrefixPool anycast_pool_;         // Each has one busy address, which leaves at every egress.
 };
 
 }  // namespace flowstitch::testbed

@@ -205,7 +205,9 @@ class Replay::Generator {
                              hop.context.previous,
                              hop.context.next,
                              packet.size,
-                             packet.link_type};
+                             packet.link_type,
+                             packet.input_port,
+                             packet.output_port};
     uint8_t* data = entry.get_arrival_us() < destination.pause_end_us
                         ? nullptr
                         : destination.writer->try_write_packet(entry, packet.data);
@@ -253,7 +255,8 @@ Replay::Replay(const GroundTruth& truth, std::span<const RouterId> routers, size
   if (thread_count == 0) thread_count = sizing.thread_count;
   for (const RouterId router : routers) {
     rings_[router] =
-        std::make_unique<RingMemory>(thread_count, sizing.ring_sizes[router] / thread_count);
+        std::make_unique<RingMemory>(thread_count, sizing.ring_sizes[router] / thread_count,
+                                     truth.get_scenario().edge_port_count);
   }
   if (routers.size() < rings_.size()) filter_.emplace(truth, routers);
   generators_.resize(thread_count);

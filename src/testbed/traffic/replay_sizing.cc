@@ -13,6 +13,7 @@ constexpr double kMeanEntryBytes = 68;
 constexpr double kMinRingBytes = 256 << 10;
 constexpr double kMaxTotalRingBytes = 0x1p32;
 constexpr uint64_t kRateSampleCount = 200'000;
+constexpr uint32_t kFloodSampleCount = 4096;
 
 // Packets per second in the busiest epoch.
 struct PacketRates {
@@ -20,36 +21,76 @@ struct PacketRates {
   double local = 0;  // Of the packets that pass any of the worker's routers.
 };
 
-PacketRates estimate_packet_rates(const GroundTruth& truth, std::span<const RouterId> routers) {
-  const Scenario& scenario = truth.get_scenario();
-  const uint64_t flow_count = truth.get_traffic().get_flow_count();
-  const uint64_t stride = flow_count / kRateSampleCount + 1;
-  const double rate_per_sample = static_cast<double>(stride) * scenario.mean_packets_per_flow /
-                                 convert_to_seconds(scenario.epoch_us);
-  PacketRates peak{std::vector<double>(scenario.topology.get_router_count())};
-  std::vector<bool> local_flags(peak.by_router.size());
-  for (const RouterId router : routers) local_flags[router] = true;
-  for (size_t epoch_index = 0; epoch_index < scenario.epoch_count; ++epoch_index) {
-    PacketRates rates{std::vector<double>(local_flags.size())};
+class RateEstimator {
+ public:
+  RateEstimator(const GroundTruth& truth, std::span<const RouterId> routers)
+      : truth_(truth),
+        scenario_(truth.get_scenario()),
+        local_flags_(scenario_.topology.get_router_count()) {
+    for (const RouterId router : routers) local_flags_[router] = true;
+  }
+
+  PacketRates estimate_peak_rates() {
+    PacketRates peak{std::vector<double>(local_flags_.size())};
+    for (size_t epoch_index = 0; epoch_index < scenario_.epoch_count; ++epoch_index) {
+      rates_ = {std::vector<double>(local_flags_.size())};
+      add_sampled_flows(epoch_index);
+      for (const Scenario::Flood& flood : scenario_.floods) {
+        const TimeSpan span = flood.span.intersect(scenario_.get_epoch_span(epoch_index));
+        if (span.get_length_us() > 0) add_flood(flood, span.begin_us);
+      }
+      std::ranges::transform(peak.by_router, rates_.by_router, peak.by_router.begin(),
+                             std::ranges::max);
+      peak.local = std::max(peak.local, rates_.local);
+    }
+    return peak;
+  }
+
+ private:
+  void add_sampled_flows(size_t epoch_index) {
+    const uint64_t flow_count = truth_.get_traffic().get_flow_count();
+    const uint64_t stride = flow_count / kRateSampleCount + 1;
+    const double rate = static_cast<double>(stride) * scenario_.mean_packets_per_flow /
+                        convert_to_seconds(scenario_.epoch_us);
     // Ids at a fixed stride could all have nearly the same pair.
     for (uint64_t first_id = 0; first_id + stride <= flow_count; first_id += stride) {
       const TrafficFlow flow =
-          truth.get_traffic().get_flow(first_id + scale_fraction(mix_bits(first_id), stride));
-      bool is_local = false;
-      for (const RouterPath& path : truth.list_paths(flow, epoch_index, epoch_index)) {
-        for (const RouterId router : path) {
-          if (!is_router(router)) continue;
-          is_local = is_local || local_flags[router];
-          rates.by_router[router] += rate_per_sample;
-          peak.by_router[router] = std::max(peak.by_router[router], rates.by_router[router]);
-        }
+          truth_.get_traffic().get_flow(first_id + scale_fraction(mix_bits(first_id), stride));
+      if (flow.is_flood) continue;
+      for (const RouterPath& path : truth_.list_paths(flow, epoch_index, epoch_index)) {
+        add_path(path, rate);
       }
-      if (is_local) rates.local += rate_per_sample;
     }
-    peak.local = std::max(peak.local, rates.local);
   }
-  return peak;
-}
+
+  // A flood counts with its full rate, however short it is.
+  void add_flood(const Scenario::Flood& flood, int64_t time_us) {
+    const std::vector<Demand> demands = scenario_.list_flood_demands(flood);
+    std::vector<PacketHop> hops;
+    for (uint32_t index = 0; index < kFloodSampleCount; ++index) {
+      const Demand& demand = demands[index % demands.size()];
+      truth_.get_forwarding().trace_packet({demand.source, demand.target, index}, time_us, hops);
+      RouterPath path;
+      for (const PacketHop& hop : hops) path.push_back(hop.context.router);
+      add_path(path, flood.flows_per_second / kFloodSampleCount);
+    }
+  }
+
+  void add_path(const RouterPath& path, double rate) {
+    bool is_local = false;
+    for (const RouterId router : path) {
+      if (!is_router(router)) continue;
+      is_local = is_local || local_flags_[router];
+      rates_.by_router[router] += rate;
+    }
+    if (is_local) rates_.local += rate;
+  }
+
+  const GroundTruth& truth_;
+  const Scenario& scenario_;
+  std::vector<bool> local_flags_;
+  PacketRates rates_;  // Of the current epoch.
+};
 
 // Any router may receive a burst, so each ring also gets a share of the mean rate.
 std::vector<size_t> compute_ring_sizes(std::span<const double> rates,
@@ -71,7 +112,7 @@ std::vector<size_t> compute_ring_sizes(std::span<const double> rates,
 }  // namespace
 
 ReplaySizing compute_replay_sizing(const GroundTruth& truth, std::span<const RouterId> routers) {
-  const PacketRates rates = estimate_packet_rates(truth, routers);
+  const PacketRates rates = RateEstimator(truth, routers).estimate_peak_rates();
   return {1 + std::min<size_t>(static_cast<size_t>(rates.local / kPacketRatePerThread),
                                get_usable_core_count(SIZE_MAX) / 2),
           compute_ring_sizes(rates.by_router, routers)};

@@ -13,16 +13,17 @@
 namespace flowstitch::testbed {
 namespace {
 
-constexpr uint64_t kFormatTag = 0x3230'676e'6972'7366;  // "fsring02"
+constexpr uint64_t kFormatTag = 0x3330'676e'6972'7366;  // "fsring03"
 constexpr size_t kMaxEntryBytes = get_entry_bytes(kMaxRingDataBytes);
 constexpr size_t kMinLaneBytes = 2 * kMaxEntryBytes;
 static_assert(kMaxEntryBytes % kCacheLineBytes == 0);
 
 }  // namespace
 
-RingMemory::RingMemory(size_t lane_count, size_t lane_bytes)
+RingMemory::RingMemory(size_t lane_count, size_t lane_bytes, size_t edge_port_count)
     : header_{kFormatTag, lane_count,
-              (std::max(lane_bytes, kMinLaneBytes) + kCacheLineBytes - 1) & -kCacheLineBytes},
+              (std::max(lane_bytes, kMinLaneBytes) + kCacheLineBytes - 1) & -kCacheLineBytes,
+              edge_port_count},
       descriptor_(memfd_create("flowstitch-ring", MFD_CLOEXEC)) {
   if (descriptor_.get() < 0 ||
       ftruncate(descriptor_.get(), static_cast<off_t>(get_total_bytes())) != 0) {

@@ -22,6 +22,8 @@ struct RingEntry {
   RouterId next = kNoRouter;
   uint16_t size = 0;
   uint16_t link_type = 0;
+  uint16_t input_port = 1;  // Each applies only if its hop is kNoRouter.
+  uint16_t output_port = 1;
 
   int64_t get_arrival_us() const { return ingress_us + delay_us; }
   const uint8_t* get_data() const { return reinterpret_cast<const uint8_t*>(this + 1); }
@@ -53,7 +55,7 @@ struct RingLane {
 class RingMemory {
  public:
   // Creates an empty ring. `lane_bytes` is rounded up. Throws Error.
-  RingMemory(size_t lane_count, size_t lane_bytes);
+  RingMemory(size_t lane_count, size_t lane_bytes, size_t edge_port_count = 1);
   // Maps an existing ring, such as /proc/self/fd/3. Throws InputError.
   explicit RingMemory(const std::string& path);
   ~RingMemory();
@@ -63,6 +65,7 @@ class RingMemory {
   int get_descriptor() const { return descriptor_.get(); }
   size_t get_lane_count() const { return header_.lane_count; }
   size_t get_lane_bytes() const { return header_.lane_bytes; }
+  size_t get_edge_port_count() const { return header_.edge_port_count; }
   RingLane& get_lane(size_t index) const;
 
  private:
@@ -70,6 +73,7 @@ class RingMemory {
     uint64_t format_tag = 0;
     uint64_t lane_count = 0;
     uint64_t lane_bytes = 0;
+    uint64_t edge_port_count = 0;
   };
 
   size_t get_lane_offset(size_t index) const;

@@ -7,8 +7,6 @@
 namespace flowstitch::testbed {
 namespace {
 
-router::PortIndex get_port_index(RouterId hop) { return hop == kNoRouter ? 1 : router::kNoPort; }
-
 router::Packet convert_to_packet(const RingEntry& entry) {
   return {entry.get_arrival_us(),
           entry.get_data(),
@@ -16,8 +14,8 @@ router::Packet convert_to_packet(const RingEntry& entry) {
           entry.link_type,
           entry.previous,
           entry.next,
-          get_port_index(entry.previous),
-          get_port_index(entry.next)};
+          entry.previous == kNoRouter ? entry.input_port : router::kNoPort,
+          entry.next == kNoRouter ? entry.output_port : router::kNoPort};
 }
 
 }  // namespace
@@ -109,6 +107,15 @@ int64_t RingSource::get_watermark_us() const {
     }
   }
   return watermark_us;
+}
+
+std::vector<std::string> RingSource::get_port_names() const {
+  if (memory_.get_edge_port_count() == 1) return {"", "edge"};
+  std::vector<std::string> names = {""};
+  while (names.size() <= memory_.get_edge_port_count()) {
+    names.push_back("edge" + std::to_string(names.size()));
+  }
+  return names;
 }
 
 std::vector<router::CaptureDrop> RingSource::take_drops() { return std::exchange(drops_, {}); }

@@ -20,8 +20,7 @@ class RingSource final : public router::PacketSource {
   size_t read_packets(std::span<router::Packet> packets, int64_t limit_us) override;
   int64_t get_watermark_us() const override;
   std::vector<router::CaptureDrop> take_drops() override;
-  // All traffic from and to outside uses one port.
-  std::vector<std::string> get_port_names() const override { return {"", "edge"}; }
+  std::vector<std::string> get_port_names() const override;
 
  private:
   size_t read_lane(size_t lane_index, std::span<router::Packet> packets);

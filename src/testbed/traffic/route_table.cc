@@ -6,6 +6,7 @@
 
 #include "common/base/parallel.h"
 #include "common/topology/routing.h"
+#include "testbed/traffic/huge_pages.h"
 
 namespace flowstitch::testbed {
 
@@ -24,7 +25,7 @@ class RouteTable::Builder {
       const TargetRoutes& routes = routing.get_routes(target);
       if (previous != nullptr) routers = routes.find_changed_routers(previous->get_routes(target));
       for (const RouterId router : routers) {
-        uint32_t& node = table_.histories_[target * table_.router_count_ + router];
+        uint32_t& node = table_.histories_[router * table_.router_count_ + target];
         node = find_child(node, period, routes.get_next_hops(router));
       }
       update_path_lengths(routes, routers);
@@ -98,12 +99,13 @@ class RouteTable::Builder {
   absl::flat_hash_map<std::string, uint32_t> hop_offsets_;  // By the bytes of a set of next hops.
   // The nodes of the current period, by their parent and hop_offset.
   absl::flat_hash_map<std::pair<uint32_t, uint32_t>, uint32_t> children_;
-  std::vector<uint16_t> path_lengths_;  // Of the longest route, in routers; indexed as histories_.
+  std::vector<uint16_t> path_lengths_;  // Of the longest route, in routers; by target and router.
 };
 
 RouteTable::RouteTable(const Scenario& scenario)
-    : router_count_(scenario.topology.get_router_count()),
-      histories_(router_count_ * router_count_) {
+    : router_count_(scenario.topology.get_router_count()) {
+  reserve_huge_pages(histories_, router_count_ * router_count_);
+  histories_.resize(router_count_ * router_count_);
   constexpr size_t kMaxThreadCount = 8;
   constexpr size_t kRoutersPerThread = 128;
   const ThreadOptions threads{

@@ -58,7 +58,7 @@ class RouteTable {
   }
 
   void prefetch_history(RouterId router, RouterId target) const {
-    __builtin_prefetch(&histories_[target * router_count_ + router]);
+    __builtin_prefetch(&histories_[router * router_count_ + target]);
   }
 
  private:
@@ -66,7 +66,7 @@ class RouteTable {
   class Builder;
 
   uint32_t get_history(RouterId router, RouterId target) const {
-    return histories_[target * router_count_ + router];
+    return histories_[router * router_count_ + target];
   }
   // A binary search without a branch on the compared values.
   const Segment* find_segment(uint32_t history, uint32_t period) const {
@@ -84,7 +84,8 @@ class RouteTable {
 
   size_t router_count_;
   size_t max_path_length_ = 1;
-  std::vector<uint32_t> histories_;        // Indexed by target * router_count_ + router.
+  // Most lookups are of a few transit routers, whose rows stay in the cache.
+  std::vector<uint32_t> histories_;        // By router and then target.
   std::vector<uint32_t> segment_offsets_;  // Into segments_, by history, and then its size.
   std::vector<Segment> segments_;
   std::vector<RouterId> hops_ = {kNoRouter};  // The first element is for StableRoutes.

@@ -1,8 +1,8 @@
-// The keys and packet headers of synthetic flows.
+// The keys and edge ports of synthetic flows.
 #pragma once
 
-#include <array>
 #include <optional>
+#include <vector>
 
 #include "common/flow/record.h"
 #include "testbed/traffic/prefix_model.h"
@@ -17,39 +17,45 @@ inline constexpr uint16_t kFirstClientPort = 1 << kClientPortBits;
 // them.
 FlowSample select_flow_sample(uint32_t divisor, size_t part_index = 0, size_t part_count = 1);
 
-// An invertible map from flow ids to keys, so the oracle needs no table of keys. A flow joins a
-// client, whose address and port encode the id, and a server with a skewed address and port.
+// An invertible map from flow ids to keys, so the oracle needs no table of keys. A connection joins
+// a client, whose address and port encode its id, and a server with a skewed address and port.
 class SyntheticKeys {
  public:
-  static constexpr uint64_t kMaxFlowCount = uint64_t{1} << 40;
-
   // Both arguments must outlive the keys.
   SyntheticKeys(const Scenario& scenario, const FlowModel& flows);
 
+  // `cohort` must contain the connection and not be a flood. The server is behind `router`.
+  Destination select_server(const FlowModel::Cohort& cohort, uint64_t connection_id,
+                            RouterId router) const;
   // `cohort` and `selector` must be those of the flow.
-  Destination select_server(const FlowModel::Cohort& cohort, uint64_t flow_id,
-                            RouteSelector selector) const;
   FlowKey make_key(const FlowModel::Cohort& cohort, uint64_t flow_id, RouteSelector selector) const;
   FlowKey make_key(uint64_t flow_id) const;
   // Returns nullopt if make_key returns `key` for no flow.
   std::optional<uint64_t> find_flow_id(const FlowKey& key) const;
-  // Calls `visit` with the ids in [first_id, end_id) whose keys are in `sample`, ascending.
-  void visit_sampled_ids(uint64_t first_id, uint64_t end_id, FlowSample sample,
+  // Calls `visit` with the ids of the cohort's flows whose keys are in `sample`, ascending.
+  void visit_sampled_ids(const FlowModel::Cohort& cohort, FlowSample sample,
                          const std::function<void(uint64_t)>& visit) const;
 
+  // Sets the ports at which a packet of `key` enters and leaves. A /24 or /48 has one port, so a
+  // response uses those of its request. A flood enters at one port of each ingress router.
+  void set_edge_ports(const FlowModel::Cohort& cohort, const FlowKey& key,
+                      router::Packet& packet) const;
+
  private:
-  uint64_t seed_;
-  double ipv6_share_;
+  // A bijection on id_bits_ bits. The multiplicative inverse of `multiplier` gives its inverse.
+  uint64_t permute_id(uint64_t value, uint64_t multiplier) const;
+  int get_host_bit_count() const { return id_bits_ - kClientPortBits; }
+  uint32_t make_client_host(uint32_t host_bits, RouterId router) const;
+  FlowKey make_flood_key(size_t flood_index, uint64_t random, uint32_t host_bits) const;
+  // The part of the connection's permuted id that is not in the client's port.
+  uint32_t read_host_bits(const FlowKey& key) const;
+
+  const Scenario& scenario_;
   const FlowModel& flows_;
-  std::optional<PrefixModel> prefixes_;  // If set, it chooses the servers, and clients are sources.
+  uint64_t seed_;
+  int id_bits_;
+  std::optional<PrefixModel> prefixes_;   // If set, it chooses the servers.
+  std::vector<uint32_t> flood_networks_;  // The first address of each flood's destination prefix.
 };
-
-struct alignas(64) HeaderBuffer : std::array<uint8_t, 64> {};
-
-// Writes the IP header and the TCP or UDP header of a packet and returns their size. Checksums are
-// zero, as in a capture from an interface with checksum offload. The replay sets the TTL per hop.
-// `sequence` becomes the IPv4 identification and the TCP sequence number.
-uint16_t write_packet_headers(const FlowKey& key, uint16_t ip_length, uint8_t tcp_flags,
-                              uint32_t sequence, HeaderBuffer& buffer);
 
 }  // namespace flowstitch::testbed

@@ -5,12 +5,14 @@
 #include <utility>
 
 #include "testbed/traffic/flow_scanner.h"
+#include "testbed/traffic/packet_headers.h"
 #include "testbed/traffic/synthetic_packet.h"
 #include "testbed/traffic/traffic.h"
 
 namespace flowstitch::testbed {
 namespace {
 
+constexpr size_t kPrefetchDistance = 8;
 constexpr int64_t kSlicesPerBlock = 128;
 constexpr int64_t kBlockUs = kSlicesPerBlock * PacketSchedule::kSliceUs;
 
@@ -28,11 +30,12 @@ class SyntheticSchedule final : public PacketSchedule {
         scanner_(model, filter),
         block_buckets_(2 * scenario.epoch_us / kBlockUs + 2) {
     for (const FlowModel::Cohort& cohort : model.get_cohorts()) {
-      uint64_t flow_id =
-          cohort.first_id + (lane_index + lane_count - cohort.first_id % lane_count) % lane_count;
-      if (!scanner_.has_candidates(cohort)) flow_id = cohort.end_id;
-      if (cohort.is_preexisting) start_flows(cohort, flow_id, cohort.end_id);
-      next_flow_ids_.push_back(flow_id);
+      const uint64_t end_id = cohort.get_connection_id(cohort.end_id);
+      uint64_t next_id = scanner_.has_candidates(cohort)
+                             ? cohort.first_id + (lane_index + cohort.first_id) % lane_count
+                             : end_id;
+      if (cohort.is_preexisting) start_connections(cohort, next_id, end_id);
+      next_connection_ids_.push_back(next_id);
     }
   }
 
@@ -41,7 +44,12 @@ class SyntheticSchedule final : public PacketSchedule {
     std::vector<FlowCursor>& bucket = slice_buckets_[slice_end_us_ / kSliceUs % kSlicesPerBlock];
     slice_end_us_ += kSliceUs;
     due_packets_.clear();
-    for (const FlowCursor& cursor : bucket) {
+    for (size_t index = 0; index < bucket.size(); ++index) {
+      if (filter_ != nullptr && index + kPrefetchDistance < bucket.size()) {
+        const FlowCursor& later = bucket[index + kPrefetchDistance];
+        filter_->prefetch_pair({later.source, later.target});
+      }
+      const FlowCursor cursor = bucket[index];
       advance_flow(model_.find_cohort(cursor.flow_id), cursor, /*is_new_train=*/false);
     }
     bucket.clear();
@@ -74,8 +82,8 @@ class SyntheticSchedule final : public PacketSchedule {
     uint8_t tcp_flags;
   };
 
-  static uint8_t get_tcp_flags(const PacketTrain& train, uint32_t index) {
-    if (train.starts_flow && index == 0) return TH_SYN;
+  static uint8_t get_tcp_flags(const PacketTrain& train, uint32_t index, bool is_response) {
+    if (train.starts_flow && index == 0) return is_response ? TH_SYN | TH_ACK : TH_SYN;
     return TH_ACK | (train.ends_flow && index + 1 == train.packet_count ? TH_FIN : TH_PUSH);
   }
 
@@ -121,23 +129,23 @@ class SyntheticSchedule final : public PacketSchedule {
       for (; cursor.packet_index < train.packet_count; ++cursor.packet_index) {
         const int64_t time_us = train.get_time_us(cursor.packet_index);
         if (time_us >= slice_end_us_) return schedule_flow(cursor, time_us);
-        due_packets_.push_back({cursor.flow_id, cursor.source, cursor.target, cohort_index,
-                                static_cast<uint16_t>(time_us % kSliceUs),
-                                cursor.packet_index == 0 ? train.first_length : train.length,
-                                get_tcp_flags(train, cursor.packet_index)});
+        due_packets_.push_back(
+            {cursor.flow_id, cursor.source, cursor.target, cohort_index,
+             static_cast<uint16_t>(time_us % kSliceUs),
+             cursor.packet_index == 0 ? train.first_length : train.length,
+             get_tcp_flags(train, cursor.packet_index, cohort.is_response(cursor.flow_id))});
       }
       if (train.ends_flow) return;
       cursor.packet_index = 0;
     }
   }
 
-  // Starts this lane's flows in [flow_id, end_id) and advances `flow_id` over them.
-  void start_flows(const FlowModel::Cohort& cohort, uint64_t& flow_id, uint64_t end_id) {
-    constexpr size_t kPrefetchDistance = 8;
-    while (flow_id < end_id) {
+  // Starts this lane's connections in [next_id, end_id) and advances `next_id` over them.
+  void start_connections(const FlowModel::Cohort& cohort, uint64_t& next_id, uint64_t end_id) {
+    while (next_id < end_id) {
       const size_t count =
-          std::min(FlowScanner::kMaxScanCount, (end_id - flow_id + lane_count_ - 1) / lane_count_);
-      const auto candidates = scanner_.scan_flows(cohort, flow_id, count, lane_count_);
+          std::min(FlowScanner::kMaxScanCount, (end_id - next_id + lane_count_ - 1) / lane_count_);
+      const auto candidates = scanner_.scan_connections(cohort, next_id, count, lane_count_);
       for (size_t index = 0; index < candidates.size(); ++index) {
         if (filter_ != nullptr && index + kPrefetchDistance < candidates.size()) {
           filter_->prefetch_pair(candidates[index + kPrefetchDistance].selector);
@@ -146,19 +154,20 @@ class SyntheticSchedule final : public PacketSchedule {
         advance_flow(cohort, {id, 0, cohort.epoch_index, selector.source, selector.target},
                      /*is_new_train=*/true);
       }
-      flow_id += count * lane_count_;
+      next_id += count * lane_count_;
     }
   }
 
   void start_new_flows() {
-    for (uint32_t index = first_open_cohort_; index < next_flow_ids_.size(); ++index) {
+    for (uint32_t index = first_open_cohort_; index < next_connection_ids_.size(); ++index) {
       const FlowModel::Cohort& cohort = model_.get_cohorts()[index];
       if (scenario_.get_epoch_span(cohort.epoch_index).begin_us >= slice_end_us_) return;
-      uint64_t& flow_id = next_flow_ids_[index];
-      if (flow_id < cohort.end_id && cohort.start_span.begin_us < slice_end_us_) {
-        start_flows(cohort, flow_id, model_.find_first_start(cohort, slice_end_us_));
+      uint64_t& next_id = next_connection_ids_[index];
+      const uint64_t end_id = cohort.get_connection_id(cohort.end_id);
+      if (next_id < end_id && cohort.start_span.begin_us < slice_end_us_) {
+        start_connections(cohort, next_id, model_.find_first_start(cohort, slice_end_us_));
       }
-      if (flow_id >= cohort.end_id && index == first_open_cohort_) ++first_open_cohort_;
+      if (next_id >= end_id && index == first_open_cohort_) ++first_open_cohort_;
     }
   }
 
@@ -181,6 +190,7 @@ class SyntheticSchedule final : public PacketSchedule {
       const uint16_t size =
           write_packet_headers(key, due.length, due.tcp_flags, time_us, headers_[index]);
       packets_[index] = {time_us, headers_[index].data(), size};
+      keys_.set_edge_ports(cohorts[due.cohort_index], key, packets_[index]);
     }
     consume({packets_.data(), batch.size()}, {selectors_.data(), batch.size()});
   }
@@ -195,7 +205,7 @@ class SyntheticSchedule final : public PacketSchedule {
   int64_t block_end_us_ = kBlockUs;
   std::array<std::vector<FlowCursor>, kSlicesPerBlock> slice_buckets_;
   std::vector<std::deque<FlowCursor>> block_buckets_;  // Two epochs, the longest gap within a flow.
-  std::vector<uint64_t> next_flow_ids_;                // Of each cohort.
+  std::vector<uint64_t> next_connection_ids_;          // Of each cohort.
   uint32_t first_open_cohort_ = 0;
   std::vector<DuePacket> due_packets_;
   std::vector<DuePacket> sorted_packets_;
@@ -214,7 +224,8 @@ class SyntheticTraffic final : public Traffic {
   TrafficFlow get_flow(uint64_t flow_id) const override {
     const FlowModel::Cohort& cohort = model_.find_cohort(flow_id);
     return {flow_id, model_.select_route(cohort, flow_id),
-            model_.is_active(cohort, flow_id, cohort.epoch_index + 1)};
+            model_.is_active(cohort, flow_id, cohort.epoch_index + 1),
+            cohort.flood_index.has_value()};
   }
 
   FlowKey get_key(uint64_t flow_id) const override { return keys_.make_key(flow_id); }
@@ -228,7 +239,7 @@ class SyntheticTraffic final : public Traffic {
     for (const FlowModel::Cohort& cohort : model_.get_cohorts()) {
       if (cohort.epoch_index > epoch_index) return;
       if (cohort.epoch_index < epoch_index && cohort.survival_share == 0) continue;
-      keys_.visit_sampled_ids(cohort.first_id, cohort.end_id, sample, [&](uint64_t flow_id) {
+      keys_.visit_sampled_ids(cohort, sample, [&](uint64_t flow_id) {
         if (model_.is_active(cohort, flow_id, epoch_index)) visit(flow_id);
       });
     }

@@ -36,13 +36,16 @@ struct FlowSample {
   bool contains(const FlowKey& key) const { return contains(std::max(key.src_port, key.dst_port)); }
 };
 
+inline constexpr router::PortIndex kFirstEdgePort = 1;
+
 class FlowFilter;
 
 // One generator thread's share of the packets.
 class PacketSchedule {
  public:
-  // Receives up to kBatchSize packets and a selector for each. The hops are unset, and the data is
-  // readable up to the next multiple of 8 bytes.
+  // Receives up to kBatchSize packets and a selector for each. The hops are unset, the ports are
+  // those of the ingress and egress routers, and the data is readable up to the next multiple of 8
+  // bytes.
   using Consumer =
       std::function<void(std::span<const router::Packet>, std::span<const RouteSelector>)>;
 
@@ -77,7 +80,7 @@ class Traffic {
   // `span` must lie within one epoch.
   virtual Counters count_packets(uint64_t flow_id, TimeSpan span) const = 0;
 
-  // The schedule of the flows whose id modulo `lane_count` is `lane_index`. If `filter` is set,
+  // The schedule of one of `lane_count` disjoint parts of the flows. If `filter` is set,
   // it may omit the packets that fail it.
   virtual std::unique_ptr<PacketSchedule> make_schedule(
       size_t lane_index, size_t lane_count, const FlowFilter* filter = nullptr) const = 0;

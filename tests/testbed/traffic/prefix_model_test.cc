@@ -35,8 +35,8 @@ class PrefixModelTest : public testing::Test {
       const RouterId egress = model.select_route(cohort, flow_id).target;
       SubnetTraffic& traffic = subnets_[key.dst_addr];
       ++traffic.flow_count;
-      traffic.surge_flow_count += cohort.sampler_index != 0;
-      traffic.has_one_egress = keys.select_server(cohort, flow_id, {0, egress}).has_one_egress;
+      traffic.surge_flow_count += cohort.surge_number != 0;
+      traffic.has_one_egress = keys.select_server(cohort, flow_id, egress).has_one_egress;
       traffic.egresses.insert(egress);
       traffic.egresses_by_epoch[cohort.epoch_index].insert(egress);
     }
