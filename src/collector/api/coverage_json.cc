@@ -99,6 +99,41 @@ Json describe_hop(const Deployment& deployment, const EpochRecordings& recording
   return hop;
 }
 
+Json describe_unlisted_traffic(const Deployment& deployment, const pb::UnlistedTraffic& traffic) {
+  Json result = {{"packet_share", traffic.packet_share()},
+                 {"links", Json::array()},
+                 {"contexts", Json::array()}};
+  for (const pb::UnlistedTraffic::Link& link : traffic.links()) {
+    result["links"].push_back({{"source", describe_router(deployment, link.source())},
+                               {"target", describe_router(deployment, link.target())},
+                               {"packet_count", link.packet_count()}});
+  }
+  for (const pb::UnlistedTraffic::Context& entry : traffic.contexts()) {
+    const Context context = unpack_hops(entry.router(), entry.hops());
+    result["contexts"].push_back({{"previous", describe_router(deployment, context.previous)},
+                                  {"router", describe_router(deployment, context.router)},
+                                  {"next", describe_router(deployment, context.next)},
+                                  {"packet_count", entry.packet_count()}});
+  }
+  return result;
+}
+
+// `label` and the first few of `entries`, as "a>b, c>d" with the routers under `keys`.
+std::string format_busiest(std::string_view label, const Json& entries,
+                           std::initializer_list<const char*> keys) {
+  constexpr size_t kMaxEntryCount = 3;
+  std::string text;
+  for (size_t index = 0; index < std::min(entries.size(), kMaxEntryCount); ++index) {
+    std::string_view separator = index == 0 ? label : ", ";
+    for (const char* key : keys) {
+      const Json& router = entries[index][key];
+      text += std::exchange(separator, ">");
+      text += router.is_null() ? "outside" : router.get<std::string>();
+    }
+  }
+  return text;
+}
+
 }  // namespace
 
 Json describe_router(const Deployment& deployment, uint32_t router) {
@@ -108,7 +143,15 @@ Json describe_router(const Deployment& deployment, uint32_t router) {
 }
 
 Json describe_summary(const Deployment& deployment, const pb::CoverageSummary& summary) {
-  const std::string& incomplete_reason = summary.incomplete_history_reason();
+  std::string incomplete_reason = summary.incomplete_history_reason();
+  Json unlisted;
+  if (summary.has_unlisted_traffic()) {
+    unlisted = describe_unlisted_traffic(deployment, summary.unlisted_traffic());
+    incomplete_reason +=
+        format_busiest("; unlisted links: ", unlisted["links"], {"source", "target"}) +
+        format_busiest("; unlisted contexts: ", unlisted["contexts"],
+                       {"previous", "router", "next"});
+  }
   Json report = {
       {"epoch", summary.epoch()},
       {"start_us", deployment.timing.get_start_us(summary.epoch())},
@@ -117,6 +160,7 @@ Json describe_summary(const Deployment& deployment, const pb::CoverageSummary& s
       {"is_final", summary.is_final()},
       {"is_history_complete", incomplete_reason.empty()},
       {"incomplete_history_reason", incomplete_reason.empty() ? Json() : Json(incomplete_reason)},
+      {"unlisted_traffic", unlisted},
       {"manifest_count", summary.manifest_count()},
       {"router_count", summary.router_count()},
       {"path_count", summary.path_count()},

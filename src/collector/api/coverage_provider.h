@@ -26,6 +26,8 @@ struct PeriodCoverage {
   std::optional<double> byte_coverage;
   bool awaits_byte_coverage = false;  // An epoch has not been merged yet, so ask again later.
   bool has_unobserved_link = false;   // Of any epoch. See CoverageSummary.
+  // Ascending: the reported epochs whose traffic agrees with their listed routes.
+  std::vector<Epoch> confirmed_route_epochs = {};
 };
 
 // The unexpired epochs since the deployment began that lack records which are late or lost.

@@ -196,6 +196,10 @@ PeriodCoverage ClusterCoverage::get_period_coverage(const EpochRange& range) con
   });
   coverage.has_unobserved_link =
       std::ranges::any_of(period.get_epochs(), &EpochFigures::has_unobserved_link);
+  for (const EpochFigures& epoch : period.get_epochs()) {
+    if (epoch.is_provisional || epoch.has_unlisted_traffic) continue;
+    coverage.confirmed_route_epochs.push_back(epoch.epoch);
+  }
   return coverage;
 }
 

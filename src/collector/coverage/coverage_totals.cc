@@ -92,6 +92,7 @@ EpochFigures::EpochFigures(const pb::CoverageSummary& summary)
       has_misdated_records(summary.has_misdated_records() ||
                            has_gap_reason(summary, pb::Gap::CLOCK_ERROR)),
       has_unobserved_link(summary.has_unobserved_link()),
+      has_unlisted_traffic(summary.has_unlisted_traffic()),
       batch_counts(summary.batch_counts().begin(), summary.batch_counts().end()),
       incomplete_shards(summary.incomplete_shards().begin(), summary.incomplete_shards().end()),
       stopped_routers(summary.stopped_routers().begin(), summary.stopped_routers().end()),

@@ -28,6 +28,7 @@ struct EpochFigures {
   bool is_complete;           // Every router's manifests and batches are saved.
   bool has_misdated_records;  // Proven, or possible after a clock error.
   bool has_unobserved_link;
+  bool has_unlisted_traffic;
   std::vector<uint32_t> batch_counts;
   std::vector<uint32_t> incomplete_shards;
   std::vector<uint32_t> awaited_routers;  // Unfinished, and not proven to have stopped.

@@ -1,1 +1,1 @@
-add_module(MODULES common/protocol)
+add_module(MODULES collector/measurement common/protocol)

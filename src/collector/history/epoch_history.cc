@@ -17,4 +17,9 @@ std::vector<RouterId> EpochHistory::find_ingress_routers(const Context& context)
   return routers;
 }
 
+const RouteIndex& EpochHistory::get_route_index(const ThreadOptions& threads) const {
+  std::call_once(index_once_, [&] { index_.emplace(states, threads).remove_unreached_links(); });
+  return *index_;
+}
+
 }  // namespace flowstitch::collector

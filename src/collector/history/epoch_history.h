@@ -2,10 +2,12 @@
 
 #include <cstdint>
 #include <memory>
+#include <mutex>
+#include <optional>
 #include <string>
 #include <vector>
 
-#include "collector/history/routing_state.h"
+#include "collector/history/route_index.h"
 
 namespace flowstitch::collector {
 
@@ -28,6 +30,13 @@ struct EpochHistory {
 
   // The edge routers whose traffic can reach `context` under any of the states, ascending.
   std::vector<RouterId> find_ingress_routers(const Context& context) const;
+
+  // The walks from edge routers under all states. The first call computes all of their routes.
+  const RouteIndex& get_route_index(const ThreadOptions& threads = {}) const;
+
+ private:
+  mutable std::once_flag index_once_;
+  mutable std::optional<RouteIndex> index_;
 };
 
 using EpochHistoryPointer = std::shared_ptr<const EpochHistory>;

@@ -20,21 +20,24 @@ bool can_mix_states(const EpochHistory& history, const Timing& timing) {
 }  // namespace
 
 RouteProof::RouteProof(const Timing& timing, const EpochSnapshot& snapshot,
-                       EpochHistoryPointer history)
-    : history_(std::move(history)) {
-  if (!history_->is_complete()) return;
-  if (can_mix_states(*history_, timing)) mixed_routes_.emplace(history_->states);
+                       const EpochHistoryPointer& history) {
+  if (!history->is_complete()) return;
+  if (can_mix_states(*history, timing)) {
+    indexes_.emplace_back(history->states);
+  } else {
+    for (const RoutingStatePointer& state : history->states) {
+      indexes_.emplace_back(std::span(&state, 1)).remove_unreached_links();
+    }
+  }
   is_valid_ =
       std::ranges::all_of(snapshot.objects, std::bind_front(&RouteProof::explains_manifest, this));
 }
 
 bool RouteProof::may_share_path(const Context& first, const Context& second) const {
   if (!is_valid_ || first == second) return true;
-  const auto has_both = [&](const auto& routes) {
-    return routes->has_contexts_in_order(first, second) ||
-           routes->has_contexts_in_order(second, first);
-  };
-  return mixed_routes_ ? has_both(mixed_routes_) : std::ranges::any_of(history_->states, has_both);
+  return std::ranges::any_of(indexes_, [&](const RouteIndex& index) {
+    return index.has_contexts_in_order(first, second) || index.has_contexts_in_order(second, first);
+  });
 }
 
 bool RouteProof::explains_manifest(const StoredObject& object) const {
@@ -46,9 +49,8 @@ bool RouteProof::explains_manifest(const StoredObject& object) const {
 }
 
 bool RouteProof::explains_context(const Context& context) const {
-  const auto has_context = [&](const auto& routes) { return routes->has_context(context); };
-  return std::ranges::any_of(history_->states, has_context) ||
-         (mixed_routes_ && has_context(mixed_routes_));
+  return std::ranges::any_of(indexes_,
+                             [&](const RouteIndex& index) { return index.has_context(context); });
 }
 
 }  // namespace flowstitch::collector

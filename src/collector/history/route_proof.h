@@ -2,10 +2,9 @@
 // the shortest paths, so only epochs that those releases stored use it, to keep their rows.
 #pragma once
 
-#include <optional>
+#include <vector>
 
 #include "collector/history/epoch_history.h"
-#include "collector/history/mixed_routes.h"
 #include "common/protocol/object_store.h"
 
 namespace flowstitch::collector {
@@ -14,7 +13,8 @@ namespace flowstitch::collector {
 class RouteProof {
  public:
   // `history` must be that of `snapshot`.
-  RouteProof(const Timing& timing, const EpochSnapshot& snapshot, EpochHistoryPointer history);
+  RouteProof(const Timing& timing, const EpochSnapshot& snapshot,
+             const EpochHistoryPointer& history);
 
   // False only if the history is complete, its routes explain every context on which a manifest
   // shows traffic, and none of them has both contexts.
@@ -24,8 +24,8 @@ class RouteProof {
   bool explains_manifest(const StoredObject& object) const;
   bool explains_context(const Context& context) const;
 
-  EpochHistoryPointer history_;
-  std::optional<MixedRoutes> mixed_routes_;  // Set if one packet can meet several routing states.
+  // One for all states if a packet can meet several of them, and otherwise one for each.
+  std::vector<RouteIndex> indexes_;
   bool is_valid_ = false;
 };
 

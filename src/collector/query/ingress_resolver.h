@@ -5,27 +5,41 @@
 #include <mutex>
 #include <vector>
 
-#include "collector/history/history_builder.h"
+#include "collector/api/api_context.h"
+#include "collector/history/counted_routes.h"
 
 namespace flowstitch::collector {
 
 // Finds the ingress routers for the rows of one query. Thread-safe.
 class IngressResolver {
  public:
-  IngressResolver(ObjectStore& store, HistoryBuilder& history_builder)
-      : store_(store), history_builder_(history_builder) {}
+  // In `confirmed_epochs`, ascending, the reports have found that the traffic agrees with the
+  // routes.
+  explicit IngressResolver(const ApiContext& context, std::vector<Epoch> confirmed_epochs = {})
+      : context_(context), confirmed_epochs_(std::move(confirmed_epochs)) {}
 
-  // The edge routers whose traffic could reach `context` in `epoch`. Throws UnavailableError.
+  // The edge routers whose traffic could reach `context` in `epoch`: on the listed routes or, if
+  // the traffic contradicts those, through the contexts that carried packets. Throws
+  // UnavailableError.
   std::vector<RouterId> find_ingress_routers(Epoch epoch, const Context& context);
 
   // Throws UnavailableError.
-  EpochHistoryPointer get_history(Epoch epoch);
+  EpochHistoryPointer get_history(Epoch epoch) { return get_routes(epoch)->history; }
 
  private:
-  ObjectStore& store_;
-  HistoryBuilder& history_builder_;
+  struct EpochRoutes {
+    EpochHistoryPointer history;
+    std::once_flag check_once;
+    std::optional<CountedRoutes> counted_routes;  // Set if the traffic contradicts the history.
+  };
+
+  std::shared_ptr<EpochRoutes> get_routes(Epoch epoch);
+  void check_routes(Epoch epoch, EpochRoutes& routes) const;
+
+  const ApiContext& context_;
+  const std::vector<Epoch> confirmed_epochs_;
   std::mutex mutex_;
-  std::map<Epoch, EpochHistoryPointer> histories_;
+  std::map<Epoch, std::shared_ptr<EpochRoutes>> routes_;
   std::deque<Epoch> cached_epochs_;  // In the order of their insertion.
 };
 

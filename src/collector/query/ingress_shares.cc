@@ -74,7 +74,7 @@ bool has_silent_neighbor(RouterId router, const EpochHistory& history, const Aud
 class IngressCounter {
  public:
   explicit IngressCounter(const ApiContext& context)
-      : samples_(context.deployment), resolver_(context.store, context.history_builder) {}
+      : samples_(context.deployment), resolver_(context) {}
 
   void add_rows(FieldReader& reader, RowSelection rows) {
     const std::shared_ptr<const AuditSample> sample = samples_.get_sample(reader.get_snapshot());

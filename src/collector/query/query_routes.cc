@@ -99,7 +99,7 @@ struct QueryEndpoint {
                   const PeriodCoverage& coverage,
                   const std::shared_ptr<const ComputedResult>& result, const ByteSink& sink) const {
     const SnapshotScope scope(scanner->get_snapshot());
-    IngressResolver resolver(context.store, context.history_builder);
+    IngressResolver resolver(context, coverage.confirmed_route_epochs);
     const ByteSink monitored_sink = limits.monitor_sink(sink, scanner->get_query().has_groups());
     ResultWriter writer(scanner->get_query(),
                         {.router_names = context.deployment.get_router_names(),

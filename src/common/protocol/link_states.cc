@@ -13,6 +13,7 @@ void encode_links(std::span<const Link> links, LinkStates& states) {
     state.set_target(link.target);
     state.set_weight(link.weight);
     state.set_is_up(link.is_up);
+    state.set_is_source_overloaded(link.is_source_overloaded);
   }
 }
 
@@ -24,7 +25,7 @@ void apply_links(const LinkStates& links, size_t router_count, Topology& topolog
                        link.source(), link.target(), link.weight(), router_count);
     }
     topology.set_link({static_cast<RouterId>(link.source()), static_cast<RouterId>(link.target()),
-                       std::max(link.weight(), 1U), link.is_up()});
+                       std::max(link.weight(), 1U), link.is_up(), link.is_source_overloaded()});
   }
 }
 

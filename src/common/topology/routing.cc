@@ -195,4 +195,6 @@ std::vector<RouterId> Routing::find_changed_targets(const Routing& other,
 
 const std::vector<Link>& Routing::get_links() const { return state_->links; }
 
+const LinkGraph& Routing::get_graph() const { return state_->graph; }
+
 }  // namespace flowstitch

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/base/parallel.h"
+#include "common/topology/link_graph.h"
 #include "common/topology/target_routes.h"
 #include "common/topology/topology.h"
 
@@ -57,6 +58,7 @@ class Routing {
 
   // The links that are up, sorted by (source, target).
   const std::vector<Link>& get_links() const;
+  const LinkGraph& get_graph() const;
 
  private:
   struct State;

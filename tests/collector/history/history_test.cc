@@ -56,17 +56,28 @@ TEST(RandomHistoryTest, MatchesPathEnumerationForAllPairsOfContexts) {
     const auto history = HistoryBuilder({.path_delay_us = 0}, topology, is_edge)
                              .build_history(inputs.make_snapshot());
     const RouteProof proof({.path_delay_us = 0}, inputs.make_snapshot(), history);
+    std::vector<RouteIndex> indexes;
+    for (const RoutingStatePointer& state : history->states) {
+      indexes.emplace_back(std::span(&state, 1)).remove_unreached_links();
+    }
     for (const Context& first : contexts) {
       const std::set<Context>& expected = companions[first];
       for (const Context& second : contexts) {
         ASSERT_EQ(proof.may_share_path(first, second), first == second || expected.contains(second))
             << "seed " << seed;
       }
-      ASSERT_EQ(std::ranges::any_of(history->states,
-                                    [&](const auto& state) { return state->has_context(first); }),
+      ASSERT_EQ(std::ranges::any_of(
+                    indexes, [&](const RouteIndex& index) { return index.has_context(first); }),
                 !expected.empty());
       ASSERT_TRUE(
           std::ranges::includes(history->find_ingress_routers(first), ingress_routers[first]));
+      if (first.previous == kNoRouter) continue;
+      std::set<RouterId> indexed_routers;
+      for (const RouteIndex& index : indexes) {
+        std::ranges::copy(index.find_ingress_routers(first),
+                          std::inserter(indexed_routers, indexed_routers.end()));
+      }
+      ASSERT_EQ(indexed_routers, ingress_routers[first]);
     }
   }
 }
@@ -224,7 +235,7 @@ TEST_F(SquareHistoryTest, FallsBackToTheInitialTopologyWhateverItHasReadBefore) 
   build_history();
   inputs_.has_history = false;
   expect_incomplete("no history");
-  EXPECT_TRUE(build_history()->states.at(0)->has_context(kThroughB));
+  EXPECT_TRUE(build_history()->get_route_index().has_context(kThroughB));
 }
 
 }  // namespace

@@ -95,6 +95,25 @@ TEST_F(QueryFormatTest, IngressRoutersFollowTheLastSavedRoutesInAnEpochWithoutHi
             "{\"ingress_routers\":[\"=1+1\"]}\n");
 }
 
+TEST_F(QueryFormatTest, IngressRoutersFollowTheCountersIfTheyContradictTheRoutes) {
+  const Timing timing;
+  EpochInputs inputs(timing, ShardedApi::kFirstEpoch,
+                     make_symmetric_topology(3, {{0, 1}, {1, 2}, {0, 2}}));
+  // A static route leads from the first router to the third through the second.
+  for (const Context& context : {Context{kNoRouter, 0, 1}, {0, 1, 2}, {1, 2, kNoRouter}}) {
+    pb::Measurement& measurement =
+        *inputs.add_steady_manifest(context.router, {}).mutable_measurement();
+    measurement.set_begin_us(inputs.start_us);
+    measurement.set_end_us(inputs.start_us + timing.epoch_us);
+    pb::ContextMeasurement& count = *measurement.add_contexts();
+    count.set_hops(pack_hops(context.previous, context.next));
+    count.set_packet_count(100);
+  }
+  inputs.save_objects(api_.get_store(0));
+  EXPECT_EQ(api_.fetch("/v1/flows", {{"top", "1"}, {"fields", "ingress_routers"}}),
+            "{\"ingress_routers\":[\"a\"]}\n");
+}
+
 TEST_F(QueryFormatTest, SelectsAndNamesDiscardedFlows) {
   api_.save_records(
       ShardedApi::kFirstEpoch + 1,
