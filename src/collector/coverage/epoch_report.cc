@@ -7,6 +7,7 @@
 #include <cmath>
 #include <set>
 
+#include "collector/history/unlisted_traffic.h"
 #include "collector/measurement/measured_manifest.h"
 #include "common/base/error.h"
 #include "common/base/invariant.h"
@@ -225,6 +226,10 @@ void EpochReport::add_measurements(const EpochSnapshot& snapshot, const AuditSam
   const std::vector<RouterCounters> counters =
       read_router_counters(timing_, snapshot, recordings_.routers.size());
   link_losses_ = find_link_losses(sample, counters);
+  if (auto traffic = find_unlisted_traffic(history, counters, {thread_count_})) {
+    summary_.set_incomplete_history_reason(describe_contradiction(history, *traffic));
+    *summary_.mutable_unlisted_traffic() = std::move(*traffic);
+  }
   double observed_share = 1;
   const std::vector<bool> is_active = list_active_flags(recordings_);
   for (const RoutingStatePointer& state : history.states) {

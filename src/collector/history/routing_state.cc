@@ -16,14 +16,7 @@ RoutingState::RoutingState(std::vector<Link> links, std::vector<bool> is_edge,
                            const RoutingStatePointer& similar_state)
     : is_edge_(std::move(is_edge)),
       routing_(make_routing({std::vector<std::string>(is_edge_.size()), std::move(links)},
-                            similar_state)),
-      distances_(is_edge_.size()) {}
-
-std::span<const uint64_t> RoutingState::get_distances_to(RouterId target) const {
-  std::call_once(distances_[target].first,
-                 [&] { distances_[target].second = routing_.get_graph().find_distances(target); });
-  return distances_[target].second;
-}
+                            similar_state)) {}
 
 std::vector<RouterId> RoutingState::find_ingress_routers(const Context& context) const {
   const RouterId last = context.next == kNoRouter ? context.router : context.next;

@@ -1,11 +1,8 @@
 #pragma once
 
 #include <memory>
-#include <mutex>
-#include <span>
 #include <vector>
 
-#include "common/topology/link_graph.h"
 #include "common/topology/routing.h"
 
 namespace flowstitch::collector {
@@ -24,9 +21,6 @@ class RoutingState {
   const std::vector<Link>& get_links() const { return routing_.get_links(); }
   const Routing& get_routing() const { return routing_; }
 
-  // Indexed by source router; kUnreachableDistance where `target` is unreachable.
-  std::span<const uint64_t> get_distances_to(RouterId target) const;
-
   // The edge routers that have a route ending with the hops of `context`, ascending. It needs the
   // routes to one target only. `context.previous` must be a router.
   std::vector<RouterId> find_ingress_routers(const Context& context) const;
@@ -34,7 +28,6 @@ class RoutingState {
  private:
   std::vector<bool> is_edge_;
   Routing routing_;
-  mutable std::vector<std::pair<std::once_flag, std::vector<uint64_t>>> distances_;
 };
 
 using RoutingStatePointer = std::shared_ptr<const RoutingState>;
