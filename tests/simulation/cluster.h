@@ -3,6 +3,8 @@
 #include "collector/pipeline/arrival_notifier.h"
 #include "collector/replication/replica.h"
 #include "controller/node/controller.h"
+#include "router/node/stop_record.h"
+#include "tests/simulation/chain_checker.h"
 #include "tests/simulation/process.h"
 #include "tests/simulation/storage_checker.h"
 #include "tests/support/memory_etcd.h"
@@ -30,6 +32,7 @@ struct Cluster {
   uint64_t max_spool_bytes;
   uint8_t hash_key_byte;
   Checker checker;
+  ChainChecker chain_checker{checker};
   StorageSetup storage;
   StorageChecker storage_checker;
   MemoryEtcd etcd;
@@ -41,6 +44,7 @@ struct Cluster {
   std::map<uint16_t, collector::Replica*> replicas;
   std::map<uint16_t, collector::LocalStore*> local_stores;
 
+  std::map<RouterId, router::StopRecord> stop_records;
   std::map<Epoch, pb::CoverageSummary> latest_summaries;
   std::set<uint16_t> pending_full_reads;  // Collectors that are to merge and check the whole run.
   std::set<uint16_t> pending_pipeline_checks;  // Likewise for their derived data.

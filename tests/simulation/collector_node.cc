@@ -99,6 +99,7 @@ class Client {
       if (!report || !checked_revisions_.emplace(epoch, report->get_summary().revision()).second)
         continue;
       cluster_.checker.check_report(*report);
+      cluster_.chain_checker.check_report(report->get_summary());
       cluster_.latest_summaries[epoch] = report->get_summary();
     }
   }

@@ -49,7 +49,9 @@ class PipelineNode {
         process_(process),
         subscription_(arrivals, [this](Epoch epoch) { pipeline_.mark_outdated(epoch); }) {
     std::vector<collector::Step> steps = coverage_steps_.make_steps();
-    steps.push_back(collector::make_overlay_step(merges_, store_, cluster.timing));
+    steps.push_back(collector::make_overlay_step(
+        merges_, store_, cluster.timing,
+        std::bind_front(&collector::CoverageConfig::is_epoch_settled, config_)));
     steps.push_back(billing_.make_totals_step());
     pipeline_.set_steps(std::move(steps), store_, context_.get_time_us);
     submit_round();

@@ -8,6 +8,7 @@ namespace {
 void inject_manifest_bug(InjectedBug bug, StoredObject& object) {
   auto manifest = parse_proto<pb::Manifest>(object.content.view());
   if (bug == InjectedBug::kHiddenCaptureDrops) manifest.clear_drops();
+  if (bug == InjectedBug::kUnlinkedManifests) manifest.clear_link();
   if (bug == InjectedBug::kHiddenRefusals) {
     manifest.set_retained_share(1);
     for (pb::ClaimTerms& terms : *manifest.mutable_claims()->mutable_terms())
@@ -18,10 +19,50 @@ void inject_manifest_bug(InjectedBug bug, StoredObject& object) {
   object.content = SharedBytes(manifest.SerializeAsString());
 }
 
+// A router that receives no call after it has stopped.
+struct StoppableRouter final : StateMachine {
+  void handle_message(int64_t now_us, NodeId source, const Message& message) override {
+    if (router) router->handle_message(now_us, source, message);
+  }
+  void handle_tick(int64_t now_us) override {
+    if (router) router->handle_tick(now_us);
+  }
+
+  std::optional<router::Router> router;
+};
+
+// The process ends once its executor has spooled the open epoch.
+void schedule_orderly_stop(Cluster& cluster, Process& process, StoppableRouter& node,
+                           TaskExecutor& executor) {
+  const int64_t epoch_us = cluster.timing.epoch_us;
+  const int64_t delay_us = cluster.scheduler.draw_integer(0, 4 * epoch_us);
+  const int64_t downtime_us = cluster.scheduler.draw_integer(0, 1) == 0 ? kSecondUs : 2 * epoch_us;
+  if (cluster.scheduler.get_time_us() + delay_us + downtime_us >=
+      cluster.timing.get_start_us(kFirstSimulatedEpoch + kFaultEpochCount)) {
+    return;
+  }
+  const auto restart_process = [&cluster, &host = process.get_host(), downtime_us] {
+    ++host.stop_count;
+    host.process.reset();
+    cluster.scheduler.schedule_event(downtime_us, [&] {
+      if (--host.stop_count == 0) cluster.start_process(host);
+    });
+  };
+  process.schedule_event(delay_us, [&, restart_process] {
+    node.router->stop_recording(process.get_time_us());
+    node.router.reset();
+    executor.submit_task([] {},
+                         [&cluster, restart_process](int64_t) {
+                           cluster.scheduler.schedule_event(0, restart_process);
+                         });
+  });
+}
+
 }  // namespace
 
 void start_router(Cluster& cluster, Process& process) {
   Host& host = process.get_host();
+  cluster.chain_checker.observe_router_start(host.id.index, host.disk);
   auto& executor = process.add_disk_executor();
   const auto incarnation = static_cast<uint64_t>(process.get_time_us());
   auto& chain = process.add_component<router::ManifestChain>(cluster.timing, incarnation, host.disk,
@@ -47,10 +88,21 @@ void start_router(Cluster& cluster, Process& process) {
       .handle_closed_epoch =
           [&](int64_t now_us, std::vector<UploadObject> objects) {
             inject_manifest_bug(cluster.bug, objects.back().object);
-            uploader.add_objects(now_us, std::move(objects));
+            const ObjectId id = objects.back().object.id;
+            const bool is_stopping = now_us < cluster.timing.get_end_us(id.epoch);
+            if (cluster.profile == Profile::kRouterStops && is_stopping &&
+                cluster.scheduler.draw_boolean(0.3)) {
+              cluster.checker.increment_counter("fault_lost_manifest");
+            } else {
+              uploader.add_objects(now_us, std::move(objects));
+            }
+            executor.submit_task([&, id] { cluster.chain_checker.observe_manifest(id, host.disk); },
+                                 [](int64_t) {});
           },
       .read_clock_error_us =
           [&] { return std::max(cluster.timing.clock_error_us, std::abs(host.clock_offset_us)); },
+      .save_stop_record =
+          [&](const router::StopRecord& record) { cluster.stop_records[host.id.index] = record; },
       .get_first_pending_epoch = [&] { return uploader.get_first_pending_epoch(); },
       .chain = &chain};
   const uint32_t budget =
@@ -62,8 +114,12 @@ void start_router(Cluster& cluster, Process& process) {
       .incarnation = incarnation,
       .shard_seed = cluster.bug == InjectedBug::kWrongShardSeed ? host.id.index : 0U,
       .shards = cluster.storage.shards,
-      .controller_count = kControllerCount};
-  process.add_component<router::Router>(options, std::move(environment), process.get_time_us());
+      .controller_count = kControllerCount,
+      .previous_stop = cluster.stop_records[host.id.index]};
+  auto& node = process.add_component<StoppableRouter>();
+  node.router.emplace(options, std::move(environment), process.get_time_us());
+  if (cluster.profile == Profile::kRouterStops)
+    schedule_orderly_stop(cluster, process, node, executor);
   process.start_ticks(100 * kMillisecondUs);
 }
 

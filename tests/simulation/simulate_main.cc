@@ -7,12 +7,14 @@ int main(int argument_count, char** arguments) {
   const std::map<std::string, Profile> profiles{{"basic", Profile::kBasic},
                                                 {"pipeline", Profile::kPipeline},
                                                 {"long-outage", Profile::kLongOutage},
+                                                {"router-stops", Profile::kRouterStops},
                                                 {"storage", Profile::kStorage},
                                                 {"clock-steps", Profile::kClockSteps}};
   const auto profile = profiles.find(argument_count == 4 ? arguments[3] : "basic");
   if (argument_count < 3 || argument_count > 4 || profile == profiles.end()) {
     fmt::print(stderr,
-               "usage: simulate FIRST_SEED SEED_COUNT [basic|pipeline|storage|clock-steps]\n");
+               "usage: simulate FIRST_SEED SEED_COUNT "
+               "[basic|pipeline|long-outage|router-stops|storage|clock-steps]\n");
     return 2;
   }
   const uint64_t first_seed = std::stoull(arguments[1]);

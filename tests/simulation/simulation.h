@@ -17,6 +17,7 @@ enum class Property {
   kSingleLeader,
   kConvergence,
   kRetention,
+  kDelivery,      // A router counts as delivered only with all of its manifests.
   kCurrentFlows,  // In this and the next two, cached data gives the answer of a new computation.
   kCurrentCoverage,
   kCurrentBills,
@@ -38,16 +39,18 @@ enum class InjectedBug {
   kWrongShardSeed,       // Routers divide flows among the shards differently.
   kLostArrivals,         // The pipeline is not told of new objects.
   kWrongOverlays,        // Cached overlays come from the merge of kMergeAddsDuplicates.
+  kUnlinkedManifests,    // Manifests do not name their predecessors.
   kConstantDigests,      // An epoch's digest does not change when it gains an object.
 };
 
 enum class Profile {
-  kBasic,       // One shard that deletes nothing.
-  kPipeline,    // Adds the pipeline to kBasic, with cached merges, coverage and billing.
-  kLongOutage,  // Like kBasic with three routers, of which one is cut off until it is fenced.
-  kStorage,     // Adds to kBasic: several shards, an added shard, retention limits and orderly
-                // restarts.
-  kClockSteps,  // Adds to kStorage: steps of up to 20 days on any set of nodes.
+  kBasic,        // One shard that deletes nothing.
+  kPipeline,     // Adds the pipeline to kBasic, with cached merges, coverage and billing.
+  kLongOutage,   // Like kBasic with three routers, of which one is cut off until it is fenced.
+  kRouterStops,  // Adds to kBasic: routers stop in order, and may lose what they have spooled.
+  kStorage,      // Adds to kBasic: several shards, an added shard, retention limits and orderly
+                 // restarts.
+  kClockSteps,   // Adds to kStorage: steps of up to 20 days on any set of nodes.
 };
 
 struct SimulationResult {

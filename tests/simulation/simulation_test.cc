@@ -50,6 +50,12 @@ TEST_F(SimulationTest, KeepsEveryPromiseWhileARouterIsCutOffForLong) {
   run_seeds(kLongOutageSeedCount, Profile::kLongOutage, {"version_fence", "gap_FENCED"});
 }
 
+TEST_F(SimulationTest, KeepsEveryPromiseWhileRoutersStopAndLoseManifests) {
+  run_seeds(kLongOutageSeedCount, Profile::kRouterStops, {"stopped_router", "fault_lost_manifest"});
+  EXPECT_TRUE(
+      is_detected(InjectedBug::kUnlinkedManifests, Property::kDelivery, Profile::kRouterStops));
+}
+
 TEST_F(SimulationTest, KeepsEveryPromiseWithShardsAndRetention) {
   run_seeds(kStorageSeedCount, Profile::kStorage,
             {"deletion_by_age", "deletion_by_size", "fault_dead_replica"});

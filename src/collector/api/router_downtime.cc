@@ -77,6 +77,11 @@ std::optional<EpochRange> RouterDowntime::find_downtime(RouterId router, Epoch e
     const RouterActivity activity = activities_.read_activity(router, *next);
     if (drained_downtime && activity.has_manifest) break;
     if (activity.has_manifest && !activity.has_lost_records) {
+      if (const auto verdict = activities_.follow_chain(router, epoch, stop->epoch, next->epoch)) {
+        if (verdict->delivery != Delivery::kDelivered) return std::nullopt;
+        return EpochRange{epoch, stop->epoch == epoch ? epoch : verdict->successor_epoch - 1};
+      }
+      // The rest is for manifests without links.
       const int64_t restart_us =
           std::clamp(activity.recording_since_us, last.end_us, timing.get_start_us(next->epoch));
       // The newest epochs are uploaded first, so those of a process in between may still follow.
@@ -84,7 +89,7 @@ std::optional<EpochRange> RouterDowntime::find_downtime(RouterId router, Epoch e
       return EpochRange{stop->epoch, timing.get_epoch(restart_us) - 1};
     }
     is_drained = is_drained && !activity.ends_drain(last);
-    if (is_drained && (activity.is_fenced || !config.is_active(next->epoch))) {
+    if (is_drained && (activity.uploads.is_fenced || !config.is_active(next->epoch))) {
       drained_downtime = {stop->epoch, next->epoch - 1};
     }
   }

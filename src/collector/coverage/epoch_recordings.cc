@@ -7,6 +7,7 @@
 #include <map>
 #include <optional>
 
+#include "collector/delivery/delivery.h"
 #include "common/base/error.h"
 #include "common/base/hash_ranges.h"
 #include "common/base/parallel.h"
@@ -19,21 +20,9 @@ struct DecodedManifest {
   ObjectId id;
   pb::Manifest manifest;
   bool has_measurement = false;
-  bool reaches_end = false;  // Its process ran until the end of the epoch.
 };
 
 using ClaimsByContext = std::map<uint32_t, std::vector<ContextClaims>>;
-
-// Throws InputError.
-DecodedManifest decode_valid_manifest(const Timing& timing, const StoredObject& object) {
-  DecodedManifest decoded{object.id, decode_manifest(object.content.view())};
-  pb::Manifest& manifest = decoded.manifest;
-  validate_manifest(timing, object.id, manifest);
-  decoded.has_measurement = manifest.has_measurement();
-  decoded.reaches_end = get_process_end_us(manifest) == timing.get_end_us(object.id.epoch);
-  manifest.clear_measurement();
-  return decoded;
-}
 
 void add_context_claims(std::span<const Claim> claims, const pb::Manifest* manifest,
                         ClaimsByContext& claims_by_context) {
@@ -92,9 +81,7 @@ class RecordingsReader {
       : config_(config),
         snapshot_(snapshot),
         manifests_(config.router_count),
-        is_fenced_(config.router_count),
-        has_port_manifest_(config.router_count),
-        has_lost_manifest_(config.router_count),
+        uploads_(config.router_count),
         router_gaps_(config.router_count) {
     recordings_.routers.resize(config.router_count);
   }
@@ -129,21 +116,21 @@ class RecordingsReader {
     for (const StoredObject& object : snapshot_.objects) {
       const ObjectId& id = object.id;
       if (id.kind == ObjectKind::kFence && id.sequence < config_.router_count) {
-        is_fenced_[id.sequence] = true;
+        uploads_[id.sequence].is_fenced = true;
       }
       if (id.kind != ObjectKind::kManifest || id.source >= config_.router_count) continue;
       recordings_.routers[id.source].has_manifest = true;
       try {
-        manifests_[id.source].push_back(decode_valid_manifest(config_.timing, object));
+        pb::Manifest manifest = decode_manifest(object.content.view());
+        validate_manifest(config_.timing, id, manifest);
+        const auto& outline =
+            uploads_[id.source].manifests.emplace_back(config_.timing, id, manifest);
+        if (outline.kind != ManifestKind::kRecording) continue;
+        const bool has_measurement = manifest.has_measurement();
+        manifest.clear_measurement();
+        manifests_[id.source].push_back({id, std::move(manifest), has_measurement});
       } catch (const InputError&) {
         find_or_add_gap(id.source, pb::Gap::INVALID_MANIFEST);
-        continue;
-      }
-      const ManifestKind kind = get_manifest_kind(id, manifests_[id.source].back().manifest);
-      if (kind != ManifestKind::kRecording) {
-        manifests_[id.source].pop_back();
-        (kind == ManifestKind::kPortReadings ? has_port_manifest_ : has_lost_manifest_)[id.source] =
-            true;
         continue;
       }
       count_batches(manifests_[id.source].back().manifest);
@@ -161,22 +148,21 @@ class RecordingsReader {
     }
   }
 
+  // Whether only a later epoch can show that the router has delivered this one.
   bool is_unfinished(RouterId router) const {
     return !manifests_[router].empty() &&
-           std::ranges::none_of(manifests_[router], &DecodedManifest::reaches_end);
+           std::ranges::none_of(uploads_[router].manifests, &ManifestOutline::reaches_end) &&
+           find_delivery(snapshot_.epoch, uploads_[router]) == Delivery::kPending;
   }
 
-  // Whether the router's manifests account for all of the epoch. A process uploads a manifest only
-  // after those of earlier processes for the same and the preceding epoch. So it suffices that one
-  // reaches the epoch's end, or that a process which began after that end has uploaded one. Behind
-  // a fence, the latter proves nothing, because the earlier manifests were refused.
-  bool has_delivered_all(RouterId router) const {
-    if (!recordings_.routers[router].has_manifest || has_lost_manifest_[router]) return false;
-    if (manifests_[router].empty()) return !is_fenced_[router];
-    return !is_unfinished(router) ||
-           (!is_fenced_[router] &&
-            (has_port_manifest_[router] ||
-             std::ranges::binary_search(recordings_.stopped_routers, router)));
+  // A fence may have refused manifests without links. Invalid manifests have a gap of their own.
+  bool lacks_manifest(RouterId router) const {
+    const RouterUploads& uploads = uploads_[router];
+    if (find_delivery(snapshot_.epoch, uploads) == Delivery::kDelivered) return false;
+    if (uploads.is_fenced) return true;
+    return uploads.manifests.empty()
+               ? !recordings_.routers[router].has_manifest
+               : !std::ranges::binary_search(recordings_.stopped_routers, router);
   }
 
   pb::Gap& find_or_add_gap(RouterId router, pb::Gap::Reason reason) {
@@ -188,8 +174,8 @@ class RecordingsReader {
     RouterRecording& recording = recordings_.routers[router];
     recording.is_active = recording.has_observed_all =
         recording.has_manifest || config_.is_router_active(router, snapshot_.epoch);
-    if (config_.is_router_active(router, snapshot_.epoch) && !has_delivered_all(router)) {
-      find_or_add_gap(router, is_fenced_[router] ? pb::Gap::FENCED : pb::Gap::NO_MANIFEST);
+    if (config_.is_router_active(router, snapshot_.epoch) && lacks_manifest(router)) {
+      find_or_add_gap(router, uploads_[router].is_fenced ? pb::Gap::FENCED : pb::Gap::NO_MANIFEST);
     }
     // Port readings alone give a NOT_RECORDING gap of the whole epoch.
     if (!manifests_[router].empty() || (recording.has_manifest && router_gaps_[router].empty())) {
@@ -291,9 +277,7 @@ class RecordingsReader {
   const CoverageConfig& config_;
   const EpochSnapshot& snapshot_;
   std::vector<std::vector<DecodedManifest>> manifests_;  // By router; only the valid ones.
-  std::vector<bool> is_fenced_;
-  std::vector<bool> has_port_manifest_;
-  std::vector<bool> has_lost_manifest_;
+  std::vector<RouterUploads> uploads_;
   uint32_t hash_key_id_ = 0;
   std::vector<std::map<pb::Gap::Reason, pb::Gap>> router_gaps_;
   EpochRecordings recordings_;
@@ -305,6 +289,10 @@ const ContextRecording* EpochRecordings::find_context(const Context& context) co
   const RouterRecording& router = routers[context.router];
   const uint32_t index = router.find_recording_index(context);
   return index == kNoRecording ? nullptr : &router.recordings[index];
+}
+
+bool CoverageConfig::is_epoch_settled(const EpochSnapshot& snapshot) const {
+  return collector::is_epoch_settled(timing, snapshot, router_count, is_router_active);
 }
 
 uint64_t CoverageConfig::compute_digest(Epoch epoch) const {

@@ -80,6 +80,8 @@ struct CoverageConfig {
   // The edge routers are those of the HistoryBuilder for which this is true.
   std::function<bool(RouterId, Epoch)> is_edge_router = [](RouterId, Epoch) { return true; };
 
+  // See delivery.h.
+  bool is_epoch_settled(const EpochSnapshot& snapshot) const;
   // Of everything here on which the report of `epoch` depends.
   uint64_t compute_digest(Epoch epoch) const;
 };

@@ -150,19 +150,6 @@ bool describes_snapshot(const pb::CoverageSummary& summary, const EpochSnapshot&
          summary.revision() == compute_report_revision(summary, snapshot);
 }
 
-bool has_all_manifests(const CoverageConfig& config, const EpochSnapshot& snapshot) {
-  std::vector<bool> is_awaited;
-  for (RouterId router = 0; router < config.router_count; ++router) {
-    is_awaited.push_back(config.is_router_active(router, snapshot.epoch));
-  }
-  for (const auto& [id, content] : snapshot.objects) {
-    if (id.kind != ObjectKind::kManifest && id.kind != ObjectKind::kFence) continue;
-    const size_t router = id.kind == ObjectKind::kFence ? id.sequence : id.source;
-    if (router < config.router_count) is_awaited[router] = false;
-  }
-  return std::ranges::count(is_awaited, true) == 0;
-}
-
 EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
                          const EpochHistoryPointer& history, const ExternalEvidence* evidence)
     : timing_(config.timing),

@@ -19,10 +19,6 @@ inline constexpr size_t kMaxReportThreadCount = 8;
 // Whether `summary` was computed from the objects of `snapshot` on which a report depends.
 bool describes_snapshot(const pb::CoverageSummary& summary, const EpochSnapshot& snapshot);
 
-// Whether `snapshot` has a manifest or a fence for every active router. That decides when to
-// publish a report, but does not prove that the epoch is complete.
-bool has_all_manifests(const CoverageConfig& config, const EpochSnapshot& snapshot);
-
 // A lower bound for every path, listed or not.
 inline double get_min_coverage(const pb::CoverageSummary& summary) {
   return std::min(summary.min_listed_coverage(), summary.unlisted_path_coverage());

@@ -29,9 +29,9 @@ std::vector<uint32_t> ExternalEvidence::find_stopped_routers(
   return stopped_routers;
 }
 
-// A manifest of the next epoch is uploaded after those of earlier processes for `epoch`. A later
-// one is not, so the router must also have finished its uploads. A drained router has no records
-// to deliver once it is fenced or retired.
+// Without links, a manifest of the next epoch is uploaded after those of earlier processes for
+// `epoch`. A later one is not, so the router must also have finished its uploads. A drained router
+// has no records to deliver once it is fenced or retired.
 bool ExternalEvidence::is_router_stopped(RouterId router, Epoch epoch) const {
   const std::vector<EpochDigest> stored = store_.list_local_epochs(epoch, epoch);
   const RouterActivity last =
@@ -41,7 +41,12 @@ bool ExternalEvidence::is_router_stopped(RouterId router, Epoch epoch) const {
   activities_.probe_later_epochs(router, epoch, [&](Epoch probe, const RouterActivity& activity) {
     if (!activity.has_manifest || activity.has_lost_records) {
       is_drained = is_drained && !activity.ends_drain(last);
-      return is_stopped = is_drained && (activity.is_fenced || !is_router_active_(router, probe));
+      return is_stopped =
+                 is_drained && (activity.uploads.is_fenced || !is_router_active_(router, probe));
+    }
+    if (const auto verdict = activities_.follow_chain(router, epoch, epoch, probe)) {
+      is_stopped = verdict->delivery == Delivery::kDelivered;
+      return true;
     }
     is_stopped = probe == epoch + 1 ? !activity.may_record_from_start
                                     : activity.recording_since_us >= timing_.get_end_us(epoch) &&

@@ -89,7 +89,7 @@ EpochSnapshotPointer ReportService::wait_for_inputs(EpochSnapshotPointer snapsho
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
   int64_t wait_us = std::max(idle_us, quiet_us);
   for (int64_t elapsed_us = 0; elapsed_us + kInputPollIntervalUs <= wait_us;) {
-    if (has_all_manifests(config_, *snapshot)) break;
+    if (config_.is_epoch_settled(*snapshot)) break;
     std::this_thread::sleep_for(std::chrono::microseconds(kInputPollIntervalUs));
     const EpochSnapshotPointer previous = std::exchange(snapshot, read_epoch(snapshot->epoch));
     elapsed_us = read_clock_us(CLOCK_MONOTONIC) - start_us;
@@ -103,7 +103,8 @@ EpochSnapshotPointer ReportService::wait_for_inputs(EpochSnapshotPointer snapsho
 int64_t ReportService::find_publication_time_us(const EpochSnapshot& snapshot) const {
   const Timing& timing = config_.timing;
   const int64_t end_us = timing.get_end_us(snapshot.epoch);
-  if (!has_all_manifests(config_, snapshot)) return end_us + get_manifest_timeout_us(timing);
+  const int64_t latest_us = end_us + get_manifest_timeout_us(timing);
+  if (get_time_us_() >= latest_us || !config_.is_epoch_settled(snapshot)) return latest_us;
   const bool has_history = std::ranges::any_of(snapshot.objects, is_routing_history);
   return has_history ? end_us : end_us + get_history_timeout_us(timing);
 }
@@ -139,7 +140,11 @@ EpochReportPointer ReportService::compute_report(const EpochSnapshotPointer& sna
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
   auto report = std::make_shared<EpochReport>(config_, *inputs,
                                               history_builder_.build_history(*inputs), &evidence_);
-  if (handle_report_) handle_report_(snapshot->epoch, has_all_manifests(config_, *snapshot));
+  if (handle_report_) {
+    handle_report_(snapshot->epoch,
+                   std::ranges::count(report->get_summary().gaps(), pb::Gap::NO_MANIFEST,
+                                      &pb::Gap::reason) == 0);
+  }
   const std::lock_guard lock(mutex_);
   ++report_count_;
   total_compute_us_ += read_clock_us(CLOCK_MONOTONIC) - start_us;

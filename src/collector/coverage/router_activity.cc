@@ -29,7 +29,8 @@ void add_manifest_activity(const Timing& timing, const StoredObject& object,
       measured && !is_mostly_uncounted(timing, compute_counted_us(*measured))) {
     activity.local_flow_count = estimate_local_flow_count(router, *measured);
   }
-  const ManifestKind kind = get_manifest_kind(object.id, manifest);
+  const ManifestKind kind =
+      activity.uploads.manifests.emplace_back(timing, object.id, manifest).kind;
   activity.has_lost_records |= kind == ManifestKind::kLostRecords;
   if (kind != ManifestKind::kRecording) return;
   activity.first_pending_epoch =
@@ -59,7 +60,8 @@ RouterActivity parse_router_activity(const Timing& timing, const EpochSnapshot& 
                                      RouterId router) {
   RouterActivity activity;
   for (const StoredObject& object : snapshot.objects) {
-    activity.is_fenced |= object.id.kind == ObjectKind::kFence && object.id.sequence == router;
+    activity.uploads.is_fenced |=
+        object.id.kind == ObjectKind::kFence && object.id.sequence == router;
     if (object.id.kind == ObjectKind::kVersion && object.id.sequence > activity.undrained_version &&
         !is_drained_by_version(object, router)) {
       activity.undrained_version = object.id.sequence;
@@ -91,6 +93,15 @@ RouterActivity RouterActivityReader::read_activity(RouterId router, const EpochD
   CachedEpoch& updated = epochs_[stored.epoch];
   if (updated.digest == stored.digest) updated.routers[router] = activity;
   return activity;
+}
+
+std::optional<ChainVerdict> RouterActivityReader::follow_chain(RouterId router, Epoch epoch,
+                                                               Epoch last_epoch,
+                                                               Epoch later_epoch) {
+  return collector::follow_chain(epoch, last_epoch, later_epoch, [&](Epoch linked_epoch) {
+    const std::vector<EpochDigest> stored = store_.list_local_epochs(linked_epoch, linked_epoch);
+    return stored.empty() ? RouterUploads() : read_activity(router, stored[0]).uploads;
+  });
 }
 
 void RouterActivityReader::probe_later_epochs(RouterId router, Epoch epoch, const Visitor& visit) {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "collector/delivery/delivery.h"
 #include "common/base/context.h"
 #include "common/protocol/object_store.h"
 
@@ -15,9 +16,9 @@ namespace flowstitch::collector {
 
 // What the objects of one epoch state about one router.
 struct RouterActivity {
+  RouterUploads uploads;
   bool has_manifest = false;
   bool has_lost_records = false;  // A manifest is invalid, or replaces one that was not saved.
-  bool is_fenced = false;
   bool may_record_from_start = false;
   int64_t recording_since_us = INT64_MAX;  // May precede the epoch.
   int64_t end_us = 0;                      // Of the last process, or 0 if none ran.
@@ -44,6 +45,10 @@ class RouterActivityReader {
   RouterActivityReader(const Timing& timing, ObjectStore& store) : timing_(timing), store_(store) {}
 
   RouterActivity read_activity(RouterId router, const EpochDigest& stored);
+
+  // See the function of that name in delivery.h.
+  std::optional<ChainVerdict> follow_chain(RouterId router, Epoch epoch, Epoch last_epoch,
+                                           Epoch later_epoch);
 
   // Both visit the stored ones among the 16 epochs next to `epoch`, and then about eight for each
   // doubling of the distance, so that a long outage takes few reads.

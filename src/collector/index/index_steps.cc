@@ -2,9 +2,12 @@
 
 #include <algorithm>
 
+#include "collector/history/earlier_history.h"
+
 namespace flowstitch::collector {
 
 std::vector<Step> make_index_steps(ObjectStore& store, const Timing& timing,
+                                   const SettlementTest& is_settled,
                                    const std::vector<IndexBuilder>& builders) {
   const auto update_files = [&store, builders](const StepTask& task) {
     // The predecessor of the oldest served epoch is not listed, so that epoch has no identity.
@@ -19,11 +22,21 @@ std::vector<Step> make_index_steps(ObjectStore& store, const Timing& timing,
     return StepResult::kDone;
   };
   const int64_t debounce_us = timing.epoch_us / 4;
+  const auto update_epoch_files = [&store, update_files, is_settled,
+                                   debounce_us](const StepTask& task) {
+    if (task.unchanged_us < debounce_us) {
+      // Any further object outdates the files, and a feed may save the routing history late.
+      const EpochSnapshotPointer snapshot = store.read_local(task.first);
+      if (std::ranges::none_of(snapshot->objects, is_routing_history) || !is_settled(*snapshot))
+        return StepResult::kRetry;
+    }
+    return update_files(task);
+  };
   return {{.name = "epoch_index",
            .worker = Worker::kIndex,
-           .debounce_us = debounce_us,
+           .debounce_us = debounce_us / 16 + 1,  // The fourth retry is the last.
            .startup_count = kEpochsPerHour + 1,
-           .run_task = update_files},
+           .run_task = update_epoch_files},
           {.name = "hour_index",
            .worker = Worker::kIndex,
            .epoch_count = kEpochsPerHour,

@@ -47,9 +47,9 @@ class EpochMerger {
         changes_(input.get_batches().size()) {}
 
   std::string merge_batches() {
+    if (changes_.empty()) return write_overlay();
     open_batches();
-    const SecondKeys second_keys(input_, timing_,
-                                 batches_.empty() ? 0 : batches_[0].get_info().shard);
+    const SecondKeys second_keys(input_, timing_, batches_[0].get_info().shard);
     const size_t partition_size =
         options_.partition_size.value_or(choose_partition_size(changes_.size()));
     KeyPartitions partitions(get_own_batches(), partition_size, batches_.size());

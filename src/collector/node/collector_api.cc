@@ -129,12 +129,15 @@ class CollectorApi final : public ApiServices {
  private:
   std::vector<Step> make_steps(const ApiEnvironment& environment) {
     const Timing& timing = deployment_.timing;
-    std::vector<Step> steps = {make_overlay_step(merge_service_, store_, timing),
+    const SettlementTest is_settled =
+        std::bind_front(&CoverageConfig::is_epoch_settled,
+                        make_coverage_config(deployment_, context_.get_local_shard()));
+    std::vector<Step> steps = {make_overlay_step(merge_service_, store_, timing, is_settled),
                                retention_monitor_.make_poll_step(),
                                make_batch_check_step(context_, periods_, retention_monitor_),
                                billing_.make_totals_step(), environment.misdating_step};
     for (const auto& group : {coverage_steps_.make_steps(),
-                              make_index_steps(store_, timing,
+                              make_index_steps(store_, timing, is_settled,
                                                make_index_builders(context_, merge_service_,
                                                                    environment.address_index))}) {
       steps.insert(steps.end(), group.begin(), group.end());

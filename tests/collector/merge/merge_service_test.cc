@@ -167,23 +167,32 @@ TEST_F(MergeServiceTest, SplitsALongPeriodIntoConsecutiveParts) {
   EXPECT_EQ(service_.split_period(5, INT64_MAX), expected);
 }
 
-TEST_F(MergeServiceTest, TheOverlayStepMergesSoonerOnceAllManifestsHaveArrived) {
+TEST_F(MergeServiceTest, TheOverlayStepSkipsAnEpochWithoutBatchesAndMergesASettledOneSooner) {
   int64_t now_us = 0;
   Pipeline pipeline(kTiming, [&] { return now_us; });
-  pipeline.set_steps({make_overlay_step(service_, store_, kTiming)}, store_,
+  const auto is_settled = [](const EpochSnapshot& snapshot) {
+    return is_epoch_settled(kTiming, snapshot, 1, [](RouterId, Epoch) { return true; });
+  };
+  pipeline.set_steps({make_overlay_step(service_, store_, kTiming, is_settled)}, store_,
                      [] { return kTiming.get_end_us(kEpoch); });
   const auto is_merged_after = [&](int64_t duration_ms) {
     now_us += duration_ms * kMillisecondUs;
     while (pipeline.run_due_task(Worker::kMerge) == 0) continue;
     return read_status().flow_count.has_value();
   };
-  store_.write_quorum({{kEpoch - 1, ObjectKind::kManifest}});
+  store_.write_quorum({{kEpoch, ObjectKind::kVersion}});
+  pipeline.mark_outdated(kEpoch);
+  EXPECT_FALSE(is_merged_after(5000));
+
   save_packet(0, 10, 100);
   pipeline.mark_outdated(kEpoch);
   EXPECT_FALSE(is_merged_after(100));
   EXPECT_TRUE(is_merged_after(100));
 
-  store_.write_quorum({{kEpoch, ObjectKind::kManifest}});
+  pb::Manifest manifest;
+  manifest.set_format_version(2);
+  manifest.mutable_measurement()->set_end_us(kTiming.get_end_us(kEpoch));
+  store_.write_quorum({{kEpoch, ObjectKind::kManifest}, SharedBytes(manifest.SerializeAsString())});
   save_packet(1, 20, 100);
   pipeline.mark_outdated(kEpoch);
   EXPECT_FALSE(is_merged_after(99));
