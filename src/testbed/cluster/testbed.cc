@@ -25,6 +25,8 @@ constexpr int64_t kRecoveryUs = 2 * kSecondUs;  // For a node to upload its spoo
 constexpr int64_t kMaxProgressIntervalUs = 10 * kSecondUs;
 constexpr int64_t kSamplesPerEpoch = 12;
 constexpr int kMaxCheckAttemptCount = 3;
+// Of all hosts together. A collector refuses more than 64 searches at once.
+constexpr size_t kMaxConcurrentReadCount = 48;
 
 // The phases of one run, which are called in the order of their declaration.
 class TestbedRun {
@@ -291,7 +293,10 @@ class TestbedRun {
     const FlowSample part =
         select_sample_part(oracle_options_, assignment.part_index, assignment.part_count);
     const EpochRowReader read_rows = std::bind_front(&ClusterReader::read_rows, &reader, part);
-    result_.part = check_part(truth_, observations, read_rows, oracle_options_, part);
+    OracleOptions options = oracle_options_;
+    options.max_thread_count = std::clamp<size_t>(kMaxConcurrentReadCount / assignment.part_count,
+                                                  1, options.max_thread_count);
+    result_.part = check_part(truth_, observations, read_rows, options, part);
     if (options_.writes_dump) {
       write_dump(options_.output_directory, truth_, result_.start_us, observations, read_rows);
     }

@@ -13,8 +13,6 @@
 namespace flowstitch::testbed {
 namespace {
 
-constexpr unsigned kMaxThreadCount = 8;
-
 struct EpochResult {
   PartResult::EpochResult flows;
   std::vector<std::string> violations;
@@ -25,8 +23,9 @@ Violations make_epoch_violations(size_t epoch_index) {
   return Violations(fmt::format("epoch {}: ", epoch_index + 1));
 }
 
-void run_epoch_tasks(const GroundTruth& truth, const std::function<void(size_t)>& run_task) {
-  run_tasks(truth.get_scenario().epoch_count, {get_usable_core_count(kMaxThreadCount)},
+void run_epoch_tasks(const GroundTruth& truth, const OracleOptions& options,
+                     const std::function<void(size_t)>& run_task) {
+  run_tasks(truth.get_scenario().epoch_count, {get_usable_core_count(options.max_thread_count)},
             [&](size_t index, size_t /*thread_index*/) { run_task(index); });
 }
 
@@ -272,7 +271,7 @@ PartResult check_part(const GroundTruth& truth, const Observations& observations
                       const EpochRowReader& read_rows, const OracleOptions& options,
                       FlowSample part) {
   std::vector<EpochResult> results(truth.get_scenario().epoch_count);
-  run_epoch_tasks(truth, [&](size_t index) {
+  run_epoch_tasks(truth, options, [&](size_t index) {
     results[index] = check_epoch_rows(truth, observations, read_rows, options, part, index);
   });
   PartResult total = {.merge_loss_byte_count = count_merge_loss_bytes(results),
@@ -288,7 +287,7 @@ RunVerdict check_run(const GroundTruth& truth, const Observations& observations,
                      std::span<const PartResult> parts, const OracleOptions& options) {
   RunVerdict run = {.epochs = std::vector<EpochVerdict>(truth.get_scenario().epoch_count)};
   std::vector<std::vector<std::string>> epoch_violations(run.epochs.size());
-  run_epoch_tasks(truth, [&](size_t index) {
+  run_epoch_tasks(truth, options, [&](size_t index) {
     Violations violations = make_epoch_violations(index);
     run.epochs[index] = check_epoch(truth, observations, parts, options, index, violations);
     epoch_violations[index] = violations.get_messages();
