@@ -15,7 +15,7 @@ from pathlib import Path
 
 from collectors import PROGRAM, measure_command
 
-FLOW_COUNT = 165_000_000
+FLOWS_PER_ROUTER = 165_000
 RECORD_BUDGET = 150_000
 LINK_CHANGES_PER_SECOND = 80 / 300
 PARTITION_LEAD_SECONDS = 4  # Before the end of an epoch.
@@ -35,7 +35,7 @@ def prepare_directory(arguments: argparse.Namespace) -> None:
     options = {
         "family": arguments.family,
         "routers": arguments.routers,
-        "flows": round(FLOW_COUNT * scale),
+        "flows": round(FLOWS_PER_ROUTER * arguments.routers * scale),
         "budget": round(RECORD_BUDGET * scale),
         "skew": 1,
         "packets-per-flow": 2,
@@ -48,7 +48,7 @@ def prepare_directory(arguments: argparse.Namespace) -> None:
     }
     command = make_command("generate", "--realistic", "--assignment-delay-seconds", 1, 8)
     command += [f"--{name}={value}" for name, value in options.items()]
-    subprocess.run(command, check=True)
+    subprocess.run(command + arguments.generate_option, check=True)
     scenario_path = directory / "scenario.toml"
     if arguments.partition_epoch:
         begin_seconds = arguments.partition_epoch * arguments.epoch_seconds - PARTITION_LEAD_SECONDS
@@ -106,9 +106,11 @@ def main() -> None:
     prepare.add_argument(
         "--partition-epoch", type=int, help="cut off site 0 just before this epoch ends; from 1"
     )
-    prepare.add_argument(
-        "--prepare-option", action="append", default=[], help="for testbed-prepare; repeatable"
-    )
+    for option, name in [
+        ("--generate-option", "generate"),
+        ("--prepare-option", "testbed-prepare"),
+    ]:
+        prepare.add_argument(option, action="append", default=[], help=f"for {name}; repeatable")
     rehearse.set_defaults(run=rehearse_run)
     rehearse.add_argument("--output", type=Path, required=True, help="a new directory")
     rehearse.add_argument("--startup-seconds", type=int, default=60)

@@ -31,8 +31,8 @@ constexpr const char* kPlanFileName = "run.json";
 // Each part costs the collectors a scan of every epoch.
 constexpr size_t kMaxPartCount = 16;
 constexpr double kSampledFlowsPerPart = 160'000;  // In one epoch.
-// Limits the size of the observer's result, which has the paths of these pairs in each report.
-constexpr size_t kListedPairCount = 8192;
+// Of one link state. This limits the observer's result, which has them for each report.
+constexpr double kListedPathCount = 50'000;
 
 struct HostRow {
   std::string name;
@@ -128,8 +128,7 @@ Deployment make_host_deployment(const Scenario& scenario, const PrepareOptions& 
 }
 
 // In flows per epoch, over all link states. A record costs about as much as forwarding a flow.
-std::vector<double> estimate_router_loads(const Scenario& scenario) {
-  const RouteTimeline timeline(scenario);
+std::vector<double> estimate_router_loads(const Scenario& scenario, const RouteTimeline& timeline) {
   std::vector<double> loads(scenario.topology.get_router_count());
   for (uint32_t index = 0; const Demand& demand : scenario.demands) {
     const RouteSelector selector = {demand.source, demand.target, index++};
@@ -144,8 +143,7 @@ std::vector<double> estimate_router_loads(const Scenario& scenario) {
 }
 
 // The busiest router comes first, and each goes to the host with the least load.
-void assign_routers(const Scenario& scenario, std::span<HostAssignment* const> assignments) {
-  const std::vector<double> loads = estimate_router_loads(scenario);
+void assign_routers(std::span<const double> loads, std::span<HostAssignment* const> assignments) {
   std::vector<RouterId> routers(loads.size());
   std::iota(routers.begin(), routers.end(), 0);
   std::ranges::stable_sort(routers, std::greater(), [&](RouterId router) { return loads[router]; });
@@ -158,16 +156,32 @@ void assign_routers(const Scenario& scenario, std::span<HostAssignment* const> a
   for (HostAssignment* assignment : assignments) std::ranges::sort(assignment->routers);
 }
 
+// As many egress routers as have kListedPathCount paths on average, or 0 for all.
+size_t select_egress_count(const Scenario& scenario, const RoutePeriod& routes) {
+  std::set<RouterId> edges;
+  for (const Demand& demand : scenario.demands) edges.insert({demand.source, demand.target});
+  double total_count = 0;
+  for (const RouterId target : edges) {
+    std::vector<double> path_counts(scenario.topology.get_router_count());
+    path_counts[target] = 1;
+    const std::function<double(RouterId)> count_paths = [&](RouterId router) {
+      if (path_counts[router] > 0) return path_counts[router];
+      for (const RouterId hop : routes.get_next_hops(router, target)) {
+        path_counts[router] += count_paths(hop);
+      }
+      return path_counts[router];
+    };
+    for (const RouterId source : edges) total_count += count_paths(source);
+  }
+  if (total_count <= kListedPathCount) return 0;
+  return std::ceil(kListedPathCount / total_count * static_cast<double>(edges.size()));
+}
+
 // The hosts of routers check the sample, because servers may be cut off, and are being measured.
 void plan_check(const Scenario& scenario, const TestbedOptions& options,
                 std::span<HostAssignment* const> router_hosts, RunPlan& plan) {
   double flow_count = 0;
-  std::set<RouterId> ingresses;
-  for (const Demand& demand : scenario.demands) {
-    flow_count += demand.flow_count;
-    ingresses.insert(demand.source);
-  }
-  plan.egress_count = options.egress_count.value_or(kListedPairCount / (ingresses.size() + 1) + 1);
+  for (const Demand& demand : scenario.demands) flow_count += demand.flow_count;
   size_t part_count = 1;
   if (scenario.capture_path.empty()) {
     part_count = std::min(router_hosts.size(), kMaxPartCount);
@@ -212,10 +226,13 @@ RunPlan prepare_run(const PrepareOptions& options) {
     throw InputError("{} needs a host with the role routers, and at most one observer",
                      options.hosts_path);
   }
-  assign_routers(scenario, router_hosts);
+  const RouteTimeline timeline(scenario);
+  assign_routers(estimate_router_loads(scenario, timeline), router_hosts);
   // The first hosts have the busiest routers.
   (observers.empty() ? router_hosts : observers).back()->is_observer = true;
   plan_check(scenario, options.run, router_hosts, plan);
+  plan.egress_count =
+      options.run.egress_count.value_or(select_egress_count(scenario, timeline.get_periods()[0]));
 
   if (fs::exists(deployment.directory) && !fs::exists(directory / kPlanFileName)) {
     throw InputError("{} exists and is not from `testbed-prepare`", deployment.directory);

@@ -71,7 +71,11 @@ class ReportParser {
   void parse_summary(const Json& summary) {
     report_.revision = summary.at("revision");
     report_.is_final = summary.at("is_final");
-    report_.is_history_complete = summary.at("is_history_complete");
+    // Traffic that leaves the feed's routes does not excuse a report from listing those routes.
+    const Json unlisted_traffic = summary.value("unlisted_traffic", Json());
+    report_.is_history_complete =
+        summary.at("is_history_complete") == true ||
+        (unlisted_traffic.is_object() && unlisted_traffic.at("is_feed_complete") == true);
     report_.path_count = summary.at("path_count");
     report_.figures = parse_figures(summary);
     for (const Json& gap : summary.at("gaps")) {
