@@ -101,6 +101,7 @@ Json describe_hop(const Deployment& deployment, const EpochRecordings& recording
 
 Json describe_unlisted_traffic(const Deployment& deployment, const pb::UnlistedTraffic& traffic) {
   Json result = {{"packet_share", traffic.packet_share()},
+                 {"is_feed_complete", traffic.is_feed_complete()},
                  {"links", Json::array()},
                  {"contexts", Json::array()}};
   for (const pb::UnlistedTraffic::Link& link : traffic.links()) {

@@ -74,6 +74,7 @@ std::optional<pb::UnlistedTraffic> find_unlisted_traffic(const EpochHistory& his
   }
 
   pb::UnlistedTraffic traffic;
+  traffic.set_is_feed_complete(history.is_complete());
   traffic.set_packet_share(static_cast<double>(departed_count) /
                            static_cast<double>(std::max({ingress_count, departed_count, 1UL})));
   for (const auto& [context, packet_count] : select_busiest(std::move(departures))) {
