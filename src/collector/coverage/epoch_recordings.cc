@@ -93,7 +93,7 @@ class RecordingsReader {
     }
     if (evidence != nullptr) {
       recordings_.stopped_routers =
-          evidence->find_stopped_routers(snapshot_.epoch, recordings_.unfinished_routers);
+          evidence->find_stopped_routers(snapshot_, recordings_.unfinished_routers);
       recordings_.incomplete_shards = evidence->list_incomplete_shards(snapshot_.epoch);
     }
     run_tasks(config_.router_count, {config_.thread_count},

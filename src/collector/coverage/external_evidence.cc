@@ -29,6 +29,20 @@ std::vector<uint32_t> ExternalEvidence::find_stopped_routers(
   return stopped_routers;
 }
 
+std::vector<uint32_t> ExternalEvidence::find_stopped_routers(
+    const EpochSnapshot& snapshot, std::span<const uint32_t> routers) const {
+  std::vector<uint32_t> stopped_routers = find_stopped_routers(snapshot.epoch, routers);
+  if (stopped_routers.empty()) return stopped_routers;
+  const EpochSnapshotPointer local = store_.read_local(snapshot.epoch);
+  for (const auto& [id, content] : local->objects) {
+    if (id.kind == ObjectKind::kManifest &&
+        !std::ranges::binary_search(snapshot.objects, id, {}, &StoredObject::id)) {
+      std::erase(stopped_routers, id.source);
+    }
+  }
+  return stopped_routers;
+}
+
 // Without links, a manifest of the next epoch is uploaded after those of earlier processes for
 // `epoch`. A later one is not, so the router must also have finished its uploads. A drained router
 // has no records to deliver once it is fenced or retired.

@@ -27,6 +27,10 @@ class ExternalEvidence {
   // Those of the ascending `routers` that, by later epochs, were not recording at the end of
   // `epoch`.
   std::vector<uint32_t> find_stopped_routers(Epoch epoch, std::span<const uint32_t> routers) const;
+  // The same, without the routers of which this replica has a manifest that `snapshot` lacks. The
+  // chain of such a router may be whole only with that manifest.
+  std::vector<uint32_t> find_stopped_routers(const EpochSnapshot& snapshot,
+                                             std::span<const uint32_t> routers) const;
   // For each of `routers`, RouterActivity::local_flow_count of a recent epoch before `epoch`, or 0.
   std::vector<uint32_t> find_local_flow_counts(Epoch epoch,
                                                std::span<const uint32_t> routers) const;
