@@ -32,10 +32,14 @@ function(add_test_program name)
   add_dependencies(unit_tests ${name}_test)
 endfunction()
 
-# add_unit_test(NAME SOURCE...) also registers it with CTest, as one test.
+# add_unit_test(NAME SOURCE...) also registers it with CTest, in shards that run side by side.
 function(add_unit_test name)
   add_test_program(${name} ${ARGN})
-  add_test(NAME ${name} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+  foreach(shard RANGE 3)
+    add_test(NAME ${name}/${shard} COMMAND ${name}_test WORKING_DIRECTORY ${PROJECT_SOURCE_DIR})
+    set_tests_properties(${name}/${shard} PROPERTIES ENVIRONMENT
+                         "GTEST_TOTAL_SHARDS=4;GTEST_SHARD_INDEX=${shard}")
+  endforeach()
 endfunction()
 
 # import_package(NAME) defines the target PkgConfig::NAME. Abseil is linked statically, because
