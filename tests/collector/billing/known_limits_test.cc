@@ -1,4 +1,4 @@
-// Expected failures: bills whose inputs no longer exist. README.md lists them as known issues.
+// Expected failures: bills whose inputs no longer exist. docs/known-issues.md lists them.
 #include <gtest/gtest-spi.h>
 
 #include <string>
