@@ -160,8 +160,9 @@ void Checker::check_coverage_claims(const collector::EpochReport& report) {
         continue;
       }
       const bool must_be_listed = traffic_.has_shortest_path(packet);
-      if (must_be_listed && summary.incomplete_history_reason().empty() &&
-          !claims.contains(*packet.path)) {
+      const bool is_feed_complete = summary.incomplete_history_reason().empty() ||
+                                    summary.unlisted_traffic().is_feed_complete();
+      if (must_be_listed && is_feed_complete && !claims.contains(*packet.path)) {
         add_violation(Property::kCoverageHeld,
                       fmt::format("epoch {} omits path {}", epoch, *packet.path));
       }

@@ -42,6 +42,10 @@ std::string find_divergence(Cluster& cluster, Epoch epoch) {
   if (!summary.is_final()) return "the report is not final";
   const bool has_ample_budget = cluster.record_budget > 2 * cluster.traffic.get_flows_per_epoch();
   for (const pb::Gap& gap : summary.gaps()) {
+    if (gap.reason() == pb::Gap::INCOMPLETE_HISTORY && cluster.traffic.has_policy_routes() &&
+        summary.unlisted_traffic().is_feed_complete()) {
+      continue;  // The report must say that the listed routes lack these flows.
+    }
     if (has_ample_budget ||
         (gap.reason() != pb::Gap::OVERFLOW && gap.reason() != pb::Gap::UNASSIGNED &&
          gap.reason() != pb::Gap::DISCARD)) {
