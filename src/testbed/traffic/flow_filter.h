@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "testbed/traffic/ground_truth.h"
+#include "testbed/traffic/local_reachability.h"
 
 namespace flowstitch::testbed {
 
@@ -21,36 +22,35 @@ class FlowFilter {
   PairScope get_pair_scope(RouterId source, RouterId target) const;
   bool has_detour(uint32_t ecmp_hash) const { return forwarding_.has_detour(ecmp_hash); }
   bool may_pass_in_any_period(RouteSelector selector) const {
-    return (uint8_t{has_flag(selector.source, selector.target, kReachesLocalRouter)} |
-            uint8_t{has_detour(selector.ecmp_hash)}) != 0;
+    const bool is_routed = whole_run_.can_pass_local_router(selector.source, selector.target);
+    return (int{is_routed} | int{has_detour(selector.ecmp_hash)}) != 0;
   }
   // For the flow's packets that enter the network in `span`.
   bool may_pass_local_router(RouteSelector selector, TimeSpan span) const;
 
+  // Holds for the packets that enter the network in all of `span`.
+  const LocalReachability& get_reachability(TimeSpan span) const {
+    size_t index = 0;  // A division would take longer.
+    int64_t end_us = window_us_;
+    for (; end_us <= span.begin_us; end_us += window_us_) ++index;
+    return index < windows_.size() && span.end_us <= end_us ? windows_[index] : whole_run_;
+  }
+
   // Loads what may_pass_local_router reads first.
-  void prefetch_pair(RouteSelector selector) const {
-    __builtin_prefetch(&flags_[get_flag_index(selector.source, selector.target) / 8]);
+  void prefetch_pair(RouteSelector selector, int64_t time_us) const {
+    get_reachability({time_us, time_us}).prefetch_flags(selector.source, selector.target);
     table_.prefetch_history(selector.source, selector.target);
   }
 
  private:
-  enum Flag : uint8_t { kReachesLocalRouter = 1, kCanLoseRoute = 2 };
-  static constexpr size_t kFlagBitCount = 2;
-
-  void compute_flags(RouterId target, std::vector<std::vector<RouterId>>& previous_hops);
-  size_t get_flag_index(RouterId router, RouterId target) const {
-    return (router * local_flags_.size() + target) * kFlagBitCount;
-  }
-  bool has_flag(RouterId router, RouterId target, uint8_t flags) const {
-    const size_t index = get_flag_index(router, target);
-    return (flags_[index / 8] >> index % 8 & flags) != 0;
-  }
-  bool search_routes(RouteSelector selector, PeriodRange periods) const;
+  bool search_routes(RouteSelector selector, PeriodRange periods,
+                     const LocalReachability& reachability) const;
 
   const RouteTable& table_;
   const Forwarding& forwarding_;
-  std::vector<uint8_t> local_flags_;  // By RouterId.
-  std::vector<uint8_t> flags_;        // Packed by router and target, over all periods.
+  LocalReachability whole_run_;
+  int64_t window_us_;                       // A multiple of the epoch.
+  std::vector<LocalReachability> windows_;  // Empty if the routes never change.
   // The periods whose routes a packet can take, by its ingress time >> time_shift_.
   std::vector<PeriodRange> periods_by_time_;
   int time_shift_;

@@ -36,6 +36,7 @@ class Replay::Generator {
             const FlowFilter* filter)
       : scenario_(truth.get_scenario()),
         replay_(replay),
+        filter_(filter),
         schedule_(truth.get_traffic().make_schedule(lane_index, lane_count, filter)),
         forwarding_(truth.get_forwarding()),
         routes_(truth.get_routes()),
@@ -120,9 +121,10 @@ class Replay::Generator {
   void forward_batch(std::span<const router::Packet> packets,
                      std::span<const RouteSelector> selectors) {
     forwarded_count_ += packets.size();
-    stable_routes_.set_periods(routes_.find_periods(
-        {packets.front().time_us, packets.back().time_us + 1 + scenario_.path_delay_us}));
-    compute_paths(selectors);
+    const TimeSpan span = {packets.front().time_us, packets.back().time_us + 1};
+    stable_routes_.set_periods(
+        routes_.find_periods({span.begin_us, span.end_us + scenario_.path_delay_us}));
+    compute_paths(selectors, filter_ != nullptr ? &filter_->get_reachability(span) : nullptr);
     for (size_t index = 0; index < packets.size(); ++index) {
       const router::Packet& packet = packets[index];
       if (packet.time_us >= next_fault_us_) begin_pauses(packet.time_us);
@@ -156,8 +158,10 @@ class Replay::Generator {
 
   // Advances all packets by one hop at a time. The lookup loops have no branch or store address
   // that depends on a lookup, so their cache misses overlap. The last router is kNoRouter for a
-  // packet that must be traced instead, because of a policy or of a route that is changing.
-  void compute_paths(std::span<const RouteSelector> selectors) {
+  // packet that must be traced instead, because of a policy or of a route that is changing. With
+  // `reachability`, a path ends at the first router from which it cannot pass a local one.
+  void compute_paths(std::span<const RouteSelector> selectors,
+                     const LocalReachability* reachability) {
     std::array<uint16_t, PacketSchedule::kBatchSize> active_indexes;
     size_t active_count = selectors.size();
     for (uint16_t index = 0; index < selectors.size(); ++index) {
@@ -173,6 +177,14 @@ class Replay::Generator {
         last_routers_[index] = routers[index];
         active_count += routers[index] != kNoRouter && routers[index] != selectors[index].target;
       }
+      if (reachability != nullptr) {
+        for (const uint16_t index :
+             std::span(active_indexes).first(std::exchange(active_count, 0))) {
+          active_indexes[active_count] = index;
+          active_count +=
+              reachability->can_pass_local_router(routers[index], selectors[index].target);
+        }
+      }
       for (const uint16_t index : std::span(active_indexes).first(active_count)) {
         routers_by_hop_[hop + 1][index] =
             stable_routes_.select_next_hop(selectors[index], routers[index]);
@@ -184,16 +196,13 @@ class Replay::Generator {
                                 size_t index) {
     const size_t ttl_offset = find_ttl_offset(packet);
     PacketHop hop = {{kNoRouter, selector.source}, forwarding_.get_initial_ttl(selector)};
-    for (size_t hop_count = 1;; ++hop_count, --hop.ttl) {
-      const RouterId router = hop.context.router;
-      const RouterId next =
-          router == selector.target ? kNoRouter : routers_by_hop_[hop_count][index];
-      hop.context.next = next;
+    for (size_t hop_count = 1; hop.context.router != last_routers_[index]; ++hop_count, --hop.ttl) {
+      hop.context.next = routers_by_hop_[hop_count][index];
       deliver_packet(packet, ttl_offset, hop);
-      if (next == kNoRouter) return;
-      hop.context = {router, next};
-      hop.delay_us += forwarding_.get_link_delay_us(router, next);
+      hop.delay_us += forwarding_.get_link_delay_us(hop.context.router, hop.context.next);
+      hop.context = {hop.context.router, hop.context.next};
     }
+    deliver_packet(packet, ttl_offset, hop);  // The last router is the target, or is not local.
   }
 
   [[gnu::always_inline]] void deliver_packet(const router::Packet& packet, size_t ttl_offset,
@@ -232,6 +241,7 @@ class Replay::Generator {
 
   const Scenario& scenario_;
   const Replay& replay_;
+  const FlowFilter* filter_;
   std::unique_ptr<PacketSchedule> schedule_;
   const Forwarding& forwarding_;
   const RouteTimeline& routes_;

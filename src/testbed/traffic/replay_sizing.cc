@@ -7,7 +7,8 @@
 namespace flowstitch::testbed {
 namespace {
 
-constexpr double kPacketRatePerThread = 0.75e6;
+constexpr double kPacketRatePerThread = 1e6;
+constexpr double kHopsPerPacketCost = 15;  // So many hops cost as much as generating a packet.
 constexpr double kRingSeconds = 1.2;
 constexpr double kMeanEntryBytes = 68;
 constexpr double kMinRingBytes = 256 << 10;
@@ -18,7 +19,8 @@ constexpr uint32_t kFloodSampleCount = 4096;
 // Packets per second in the busiest epoch.
 struct PacketRates {
   std::vector<double> by_router;
-  double local = 0;  // Of the packets that pass any of the worker's routers.
+  double local =
+      0;  // Of the packets that pass any of the worker's routers, weighted by their cost.
 };
 
 class RateEstimator {
@@ -83,7 +85,8 @@ class RateEstimator {
       is_local = is_local || local_flags_[router];
       rates_.by_router[router] += rate;
     }
-    if (is_local) rates_.local += rate;
+    if (is_local)
+      rates_.local += rate * (1 + static_cast<double>(path.size()) / kHopsPerPacketCost);
   }
 
   const GroundTruth& truth_;

@@ -47,7 +47,7 @@ class SyntheticSchedule final : public PacketSchedule {
     for (size_t index = 0; index < bucket.size(); ++index) {
       if (filter_ != nullptr && index + kPrefetchDistance < bucket.size()) {
         const FlowCursor& later = bucket[index + kPrefetchDistance];
-        filter_->prefetch_pair({later.source, later.target});
+        filter_->prefetch_pair({later.source, later.target}, slice_end_us_);
       }
       const FlowCursor cursor = bucket[index];
       advance_flow(model_.find_cohort(cursor.flow_id), cursor, /*is_new_train=*/false);
@@ -148,7 +148,7 @@ class SyntheticSchedule final : public PacketSchedule {
       const auto candidates = scanner_.scan_connections(cohort, next_id, count, lane_count_);
       for (size_t index = 0; index < candidates.size(); ++index) {
         if (filter_ != nullptr && index + kPrefetchDistance < candidates.size()) {
-          filter_->prefetch_pair(candidates[index + kPrefetchDistance].selector);
+          filter_->prefetch_pair(candidates[index + kPrefetchDistance].selector, slice_end_us_);
         }
         const auto& [id, selector] = candidates[index];
         advance_flow(cohort, {id, 0, cohort.epoch_index, selector.source, selector.target},

@@ -295,10 +295,38 @@ TEST(RealisticTraffic, SampleHasItsShareOfEveryKindOfFlow) {
 }
 
 TEST(RealisticTraffic, WorkersTogetherReplayWhatOneDoes) {
-  const GroundTruth truth(make_realistic_scenario());
+  Scenario scenario = make_realistic_scenario();
+  scenario.epoch_us = kSecondUs;  // The filter's windows then have several epochs.
+  scenario.epoch_count = 11;
+  scenario.long_lived_share = 0.7;
+  const GroundTruth truth(scenario);
   const uint64_t digest = compute_replay_digest(truth);
   for (const size_t worker_count : {3, 26}) {
     EXPECT_EQ(compute_replay_digest(truth, worker_count), digest) << worker_count;
+  }
+}
+
+TEST(RealisticTraffic, WorkerGeneratesLittleMoreThanItsOwnPackets) {
+  Scenario scenario = make_realistic_scenario();
+  scenario.link_changes.resize(4);
+  const GroundTruth truth(scenario);
+  for (const RouterId router : {0, 8, 12}) {
+    const FlowFilter filter(truth, {&router, 1});
+    const auto schedule = truth.get_traffic().make_schedule(0, 1, &filter);
+    double generated_count = 0;
+    double local_count = 0;
+    std::vector<PacketHop> hops;
+    for (int64_t time_us = 0; time_us < scenario.get_duration_us(); time_us += schedule->kSliceUs) {
+      schedule->generate_slice([&](auto packets, auto selectors) {
+        for (size_t index = 0; index < packets.size(); ++index, ++generated_count) {
+          truth.get_forwarding().trace_packet(selectors[index], packets[index].time_us, hops);
+          local_count += std::ranges::any_of(
+              hops, [&](const PacketHop& hop) { return hop.context.router == router; });
+        }
+      });
+    }
+    EXPECT_GT(local_count, 1000);
+    EXPECT_LT(generated_count, 1.25 * local_count) << router;
   }
 }
 
