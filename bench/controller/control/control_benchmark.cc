@@ -1,10 +1,10 @@
 // Runs a production controller against model tables in simulated time, on the flows, forwarding,
 // link events and surges of a scenario. Node faults are ignored. Prints one CSV row per epoch.
 //
-// Usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [cap-0] [offline]
+// Usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [cap-0] [parallel] [offline]
 //
 // `offline` prints the missing share of the offline plan instead, which is the reference for
-// regret.
+// regret. `parallel` gives the planner 8 threads. Standard error gets the log and the delays.
 #include <fmt/core.h>
 
 #include <map>
@@ -18,7 +18,6 @@
 namespace flowstitch::controller {
 namespace {
 
-constexpr int kStepsPerEpoch = 200;
 constexpr int kOfflineSamplesPerEpoch = 3;
 constexpr int64_t kOfflineTimeLimitUs = 10 * kSecondUs;
 
@@ -39,7 +38,8 @@ std::vector<Demand> count_epoch_demands(const testbed::Scenario& scenario, size_
 
 PlannerOptions parse_options(const std::set<std::string>& flags) {
   return {.min_coverage_cap = flags.contains("cap-0") ? 0.0 : 1.0,
-          .allow_overlap = flags.contains("overlap")};
+          .allow_overlap = flags.contains("overlap"),
+          .thread_count = flags.contains("parallel") ? 8 : 1};
 }
 
 // Averages over the routes at a few evenly spaced times of each epoch.
@@ -62,15 +62,33 @@ void print_offline_results(const testbed::Scenario& scenario, const std::set<std
       PlanInput input{{scenario.topology.router_names, links}, list_edge_routers(demands)};
       input.loads = planner.compute_context_loads(input.topology, demands);
       for (const double budget : scenario.record_budgets) input.routers.push_back({budget});
-      const Plan plan = planner.solve(
-          input, make_deadline_check(CLOCK_PROCESS_CPUTIME_ID, kOfflineTimeLimitUs / 2),
-          make_deadline_check(CLOCK_PROCESS_CPUTIME_ID, kOfflineTimeLimitUs));
+      const Plan plan =
+          planner.solve(input, make_deadline_check(CLOCK_MONOTONIC, kOfflineTimeLimitUs / 2),
+                        make_deadline_check(CLOCK_MONOTONIC, kOfflineTimeLimitUs));
       min_coverage = std::min(min_coverage, plan.evaluation.min_coverage);
       missing_share +=
           (1 - plan.evaluation.total_coverage) * sample_count / kOfflineSamplesPerEpoch;
     }
     fmt::print("{:.6f},{:.4f}\n", missing_share, min_coverage);
   }
+}
+
+// From each link event's arrival at the leader to the first version that answers it being sent.
+void print_link_event_delays(const testbed::Scenario& scenario,
+                             std::span<const pb::VersionInfo> versions) {
+  const int64_t start_us = ModelCluster::get_traffic_start_us(scenario.get_timing());
+  std::vector<int64_t> delays_us;
+  for (const pb::VersionInfo& version : versions) {
+    while (version.send_us() != 0 && delays_us.size() < version.link_event_count()) {
+      delays_us.push_back(version.send_us() - start_us -
+                          scenario.get_detection_time_us(delays_us.size()));
+    }
+  }
+  if (delays_us.empty()) return;
+  std::ranges::sort(delays_us);
+  fmt::print(stderr, "{} link events: {:.2f} s median, {:.2f} s worst\n", delays_us.size(),
+             convert_to_seconds(delays_us[delays_us.size() / 2]),
+             convert_to_seconds(delays_us.back()));
 }
 
 void print_control_results(const testbed::Scenario& scenario, const std::set<std::string>& flags) {
@@ -92,7 +110,7 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
                         .controller_count = 1,
                         .min_delivery_us = scenario.assignment_delay.min_us,
                         .max_delivery_us = scenario.assignment_delay.max_us,
-                        .uses_cpu_time = true,
+                        .uses_real_time = true,
                         .load_source = &network});
   fmt::print(
       "missing_share,extra_record_share,ingress_only_missing_share,version,planned_min_coverage,"
@@ -103,8 +121,7 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
            scenario.get_detection_time_us(change_count) <= time_us) {
       cluster.set_topology(scenario.build_topology(++change_count));
     }
-    cluster.run_epochs(1.0 / kStepsPerEpoch);
-    time_us += scenario.epoch_us / kStepsPerEpoch;
+    time_us += cluster.run_step();
     if (time_us % scenario.epoch_us != 0) continue;
     const EpochResult& result = network.get_results().at(time_us / scenario.epoch_us - 1);
     const pb::VersionInfo newest = *cluster.get_status().versions().rbegin();
@@ -115,6 +132,7 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
     fflush(stdout);
   }
   cluster.run_epochs(0.5);
+  print_link_event_delays(scenario, cluster.list_versions());
   const pb::VersionInfo newest = *cluster.get_status().versions().rbegin();
   if (!config.cuts_over_at_epoch_boundaries && newest.link_event_count() != change_count) {
     throw Error("version {} reflects {} of {} link events", newest.version(),
@@ -127,9 +145,9 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
 
 int main(int argument_count, char** arguments) {
   if (argument_count < 2) {
-    fmt::print(
-        stderr,
-        "usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [cap-0] [offline]\n");
+    fmt::print(stderr,
+               "usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [cap-0] "
+               "[parallel] [offline]\n");
     return 2;
   }
   try {

@@ -40,13 +40,13 @@ class ModelCluster::Node : public Transport, public TaskExecutor, public EtcdCli
   void submit_task(std::function<void()> task,
                    std::function<void(int64_t)> handle_completion) override {
     cluster_.events_.emplace(cluster_.now_us_ + 1, [this, task, handle_completion] {
-      const auto read_cpu_us = [this] {
-        return cluster_.options_.uses_cpu_time ? read_clock_us(CLOCK_PROCESS_CPUTIME_ID) : 0;
+      const auto read_time_us = [this] {
+        return cluster_.options_.uses_real_time ? read_clock_us(CLOCK_MONOTONIC) : 0;
       };
-      const int64_t start_us = read_cpu_us();
+      const int64_t start_us = read_time_us();
       task();
       cluster_.events_.emplace(
-          cluster_.now_us_ + read_cpu_us() - start_us, [this, handle_completion] {
+          cluster_.now_us_ + read_time_us() - start_us, [this, handle_completion] {
             handle_completion(cluster_.now_us_ +
                               (id_.role == Role::kController ? cluster_.controller_offset_us_ : 0));
           });
@@ -84,8 +84,8 @@ ModelCluster::ModelCluster(const ControllerConfig& config, std::vector<Demand> d
   service_ = std::make_unique<collector::VersionService>(config.timing, service_node, store_,
                                                          service_node);
   DeadlineFactory start_deadline;
-  if (options.uses_cpu_time) {
-    start_deadline = std::bind_front(make_deadline_check, CLOCK_PROCESS_CPUTIME_ID);
+  if (options.uses_real_time) {
+    start_deadline = std::bind_front(make_deadline_check, CLOCK_MONOTONIC);
   }
   restart_feed(1);
   for (config_.index = 0; config_.index < options.controller_count; ++config_.index) {
@@ -112,24 +112,30 @@ ModelCluster::Node& ModelCluster::get_node(NodeId id) {
   return *node;
 }
 
-void ModelCluster::run_epochs(double epoch_count, const std::function<void()>& check_state) {
+int64_t ModelCluster::run_step() {
   const int64_t report_interval_us = get_report_interval_us(config_.timing);
+  const int64_t step_us = report_interval_us / kTicksPerReport;
+  now_us_ += step_us;
+  if (options_.load_source != nullptr) options_.load_source->advance_time(now_us_);
+  while (!events_.empty() && events_.begin()->first <= now_us_) {
+    events_.extract(events_.begin()).mapped()();
+  }
+  if (now_us_ % report_interval_us == 0) {
+    advance_routers();
+    send_feed_update();
+  }
+  service_->handle_tick(now_us_);
+  for (const auto& controller : controllers_) {
+    controller->handle_tick(now_us_ + controller_offset_us_);
+  }
+  return step_us;
+}
+
+void ModelCluster::run_epochs(double epoch_count, const std::function<void()>& check_state) {
   const int64_t end_us =
       now_us_ + std::llround(epoch_count * static_cast<double>(config_.timing.epoch_us));
   while (now_us_ < end_us) {
-    now_us_ += report_interval_us / kTicksPerReport;
-    if (options_.load_source != nullptr) options_.load_source->advance_time(now_us_);
-    while (!events_.empty() && events_.begin()->first <= now_us_) {
-      events_.extract(events_.begin()).mapped()();
-    }
-    if (now_us_ % report_interval_us == 0) {
-      advance_routers();
-      send_feed_update();
-    }
-    service_->handle_tick(now_us_);
-    for (const auto& controller : controllers_) {
-      controller->handle_tick(now_us_ + controller_offset_us_);
-    }
+    run_step();
     if (check_state) check_state();
   }
 }

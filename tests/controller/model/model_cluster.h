@@ -29,8 +29,8 @@ struct ModelOptions {
   // Each message from a controller to a router has a uniform delay, and passes no earlier one.
   int64_t min_delivery_us = kSecondUs;
   int64_t max_delivery_us = 8 * kSecondUs;
-  // If set, solves have deadlines in CPU time, and their CPU time passes in the simulation too.
-  bool uses_cpu_time = false;
+  // If set, solves have deadlines, and the time that a task takes passes in the simulation too.
+  bool uses_real_time = false;
   LoadSource* load_source = nullptr;
 };
 
@@ -43,6 +43,8 @@ class ModelCluster {
 
   static int64_t get_traffic_start_us(const Timing& timing);
 
+  // Returns the time that has passed.
+  int64_t run_step();
   // Calls `check_state` after every step.
   void run_epochs(double epoch_count, const std::function<void()>& check_state = {});
 
