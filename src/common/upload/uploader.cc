@@ -131,6 +131,16 @@ Epoch Uploader::get_first_pending_epoch() const {
   return first == uploads_.end() ? UINT64_MAX : first->first.epoch;
 }
 
+bool Uploader::is_saved_on_any_shard(const ObjectId& id) const {
+  const auto upload = uploads_.find(id);
+  if (upload == uploads_.end()) return false;
+  std::map<uint16_t, int> acknowledgement_counts;  // By shard.
+  return std::ranges::any_of(upload->second.replies, [&](const auto& entry) {
+    return entry.second.acknowledged_incarnation != 0 &&
+           ++acknowledgement_counts[entry.first / kReplicaCount] >= kQuorumSize;
+  });
+}
+
 bool Uploader::has_unspooled_objects() const {
   return std::ranges::any_of(groups_, [this](const auto& entry) {
     return entry.second.pending_count > 0 && spool_.has_write_error(entry.first);

@@ -60,6 +60,8 @@ class Uploader final : public StateMachine {
   size_t get_pending_count() const;
   // No object of an earlier epoch will be uploaded. UINT64_MAX if nothing is pending.
   Epoch get_first_pending_epoch() const;
+  // Whether a quorum of some shard has acknowledged the object, which has no result yet.
+  bool is_saved_on_any_shard(const ObjectId& id) const;
   // True if pending objects could not be written to the spool. The executor must be idle.
   bool has_unspooled_objects() const;
   // Runs `task` on the executor once the last added objects are in the spool or have their results.
