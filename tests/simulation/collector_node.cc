@@ -170,9 +170,11 @@ void start_collector(Cluster& cluster, Process& process) {
   cluster.replicas[host.id.index] =
       &process.add_component<collector::Replica>(options, environment, process.get_time_us());
   FiberExecutor& executor = process.add_executor(kMillisecondUs);
-  process.add_component<collector::VersionService>(
-      cluster.timing, process, process.add_component<FiberStore>(cluster, process, executor),
-      executor);
+  process
+      .add_component<collector::VersionService>(
+          cluster.timing, process, process.add_component<FiberStore>(cluster, process, executor),
+          executor)
+      .set_shards(host.id.index, cluster.storage.shards);
   process.add_component<Client>(cluster, process);
   if (cluster.profile == Profile::kPipeline) start_pipeline(cluster, process, arrivals);
   process.start_ticks(60 * kMillisecondUs);

@@ -40,6 +40,13 @@ class RemoteEtcd final : public controller::EtcdClient {
     send_request([lease](controller::EtcdClient& etcd) { etcd.revoke_lease(lease); });
   }
 
+  std::optional<controller::EtcdLeaseTime> read_lease_time(int64_t lease) override {
+    const auto time = std::make_shared<std::optional<controller::EtcdLeaseTime>>();
+    send_request(
+        [time, lease](controller::EtcdClient& etcd) { *time = etcd.read_lease_time(lease); });
+    return *time;
+  }
+
  private:
   void send_request(const std::function<void(controller::EtcdClient&)>& apply_request) {
     Scheduler& scheduler = cluster_.scheduler;
@@ -91,11 +98,14 @@ void start_controller(Cluster& cluster, Process& process) {
   }
   if (cluster.scheduler.draw_boolean(0.7)) config.demands = cluster.traffic.get_demands();
   config.fence_after_epochs = 2;
-  FiberExecutor& etcd_executor = process.add_executor(kMillisecondUs);
+  const auto add_etcd_channel = [&]() -> controller::EtcdChannel {
+    FiberExecutor& executor = process.add_executor(kMillisecondUs);
+    return {process.add_component<RemoteEtcd>(cluster, host, executor), executor};
+  };
   const controller::ControllerEnvironment environment{
       process,
-      process.add_component<RemoteEtcd>(cluster, host, etcd_executor),
-      etcd_executor,
+      add_etcd_channel(),
+      add_etcd_channel(),
       process.add_executor(100 * kMillisecondUs),
       process.add_executor(100 * kMillisecondUs),
       [&](int64_t) { return start_counted_deadline(cluster.scheduler.draw_integer(0, 60)); }};

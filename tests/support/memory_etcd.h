@@ -37,6 +37,7 @@ class MemoryEtcd : public controller::EtcdClient {
     for (const auto& [begin, end] : transaction.reads) {
       for (auto entry = entries_.lower_bound(begin); entry != entries_.lower_bound(end); ++entry) {
         result.values[entry->first] = entry->second.value;
+        if (entry->second.lease != 0) result.leases[entry->first] = entry->second.lease;
       }
     }
     return result;
@@ -55,6 +56,13 @@ class MemoryEtcd : public controller::EtcdClient {
   void revoke_lease(int64_t lease) override {
     leases_.erase(lease);
     expire_leases();
+  }
+
+  std::optional<controller::EtcdLeaseTime> read_lease_time(int64_t lease) override {
+    expire_leases();
+    if (!leases_.contains(lease)) return std::nullopt;
+    const auto [start_us, ttl_us] = leases_[lease];
+    return {{ttl_us / kSecondUs, (start_us + ttl_us - get_time_us_() - 1) / kSecondUs}};
   }
 
   // As in etcd, revisions then start again, but lease ids do not.

@@ -100,6 +100,7 @@ void run_collector(const CollectorNodeOptions& options) {
     runtime.post_task([&runtime, task = std::move(task)] { task(runtime.get_time_us()); });
   });
   VersionService versions(timing, runtime.get_transport(), store, version_executor);
+  versions.set_shards(options.index, deployment.get_shard_layout());
   StoreView dated_store(store, Dating::kCorrect);
   StoreView misdated_store(store, Dating::kMisdated);
   MisdatingDetector misdating_detector(
@@ -136,6 +137,7 @@ void run_collector(const CollectorNodeOptions& options) {
     // The replica refuses reads once a shard that it lacks is in use, which protects the services.
     if (!api->apply_deployment(next)) return false;
     replica.set_shards(next.deployment.get_shard_layout());
+    versions.set_shards(options.index, next.deployment.get_shard_layout());
     shard_confirmation.set_first_epoch(next.deployment.collectors.at(options.index).first_epoch);
     return true;
   };

@@ -4,7 +4,6 @@
 #include <map>
 
 #include "common/base/error.h"
-#include "common/protocol/fence.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -45,10 +44,6 @@ void summarize_routers(const std::vector<EpochSnapshotPointer>& snapshots,
   auto& epochs = *summary.mutable_last_manifest_epochs();
   for (const EpochSnapshotPointer& snapshot : snapshots) {
     for (const StoredObject& object : snapshot->objects) {
-      if (object.id.kind == ObjectKind::kFence && is_leader_fence(object.id) &&
-          snapshot->epoch > summary.epoch()) {
-        summary.add_next_fenced_routers(object.id.sequence);
-      }
       if (object.id.kind != ObjectKind::kManifest) continue;
       if (object.id.source >= epochs.size()) epochs.Resize(object.id.source + 1, 0);
       epochs[object.id.source] = snapshot->epoch;

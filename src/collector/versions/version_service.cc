@@ -1,6 +1,7 @@
 #include "collector/versions/version_service.h"
 
 #include <algorithm>
+#include <array>
 #include <cstdlib>
 #include <utility>
 
@@ -23,22 +24,69 @@ void save_fences(ObjectStore& store, const std::vector<ObjectId>& ids) {
 
 }  // namespace
 
+// One quorum read, and the writes that follow from it.
+struct VersionService::ReadTask {
+  Epoch epoch = 0;
+  uint32_t oldest_version = 0;  // As a leader has named it, or 0.
+  bool should_copy = false;
+  Epoch first_missed_epoch = 0;
+  FenceTracker fences;
+  std::optional<std::vector<uint32_t>> required_versions;
+  std::vector<std::string> learned_versions;
+  Requests requests;
+  uint64_t status_session = 0;
+
+  std::shared_ptr<const RecentVersions> recent;  // Null if the read has failed.
+  bool is_current = false;                       // The shard has missed no active version.
+  bool has_saved_fences = false;
+  std::string error;
+
+  void run(ObjectStore& store) {
+    for (const std::string& content : learned_versions) {
+      copy_versions(store, std::array{decode_version(content)}, epoch);
+    }
+    recent = std::make_shared<RecentVersions>(read_recent_versions(store, epoch, oldest_version));
+    const std::vector<VersionPointer>& active = recent->active;
+    is_current =
+        required_versions && std::ranges::all_of(*required_versions, [&](uint32_t number) {
+          return !active.empty() && (number < active.front()->get_number() ||
+                                     std::ranges::count(active, number, &Version::get_number) > 0);
+        });
+    if (!should_copy) return;
+    const std::vector<ObjectId> fence_ids = fences.list_fences(active, epoch);
+    if (is_current) save_fences(store, fence_ids);
+    copy_versions(store, active, epoch);
+    // No shard misses the start of a fence.
+    has_saved_fences = is_current || (!active.empty() && fence_ids.empty());
+    if (!is_current) return;
+    const Epoch first_epoch = std::max(first_missed_epoch, store.get_first_served_epoch());
+    for (Epoch missed_epoch = first_epoch; missed_epoch < epoch; ++missed_epoch) {
+      save_fences(store, fences.list_past_fences(active, missed_epoch));
+    }
+  }
+};
+
 VersionService::VersionService(const Timing& timing, Transport& transport, ObjectStore& store,
                                TaskExecutor& executor)
     : timing_(timing), transport_(transport), store_(store), executor_(executor) {}
 
 void VersionService::handle_message(int64_t now_us, NodeId source, const Message& message) {
-  if (message.channel == Channel::kVersion) {
-    if (source.role != Role::kRouter) throw InputError("only a router may request a version");
-    requests_[source.index] =
+  if (message.channel == Channel::kVersion && source.role == Role::kCollector) {
+    const auto versions = parse_proto<pb::ShardVersions>(message.header.view());
+    if (versions.is_answer()) return exchange_.handle_answer(source, versions);
+    requests_.collectors[source] = versions;
+  } else if (message.channel == Channel::kVersion) {
+    if (source.role != Role::kRouter)
+      throw InputError("only a router or a collector may request a version");
+    requests_.routers[source.index] =
         parse_proto<pb::VersionRequest>(message.header.view()).router_incarnation();
   } else if (message.channel == Channel::kStatus) {
     if (source.role != Role::kController) throw InputError("only a controller may send a status");
-    handle_status(now_us, source, parse_proto<pb::ControllerStatus>(message.header.view()));
+    handle_status(now_us, parse_proto<pb::ControllerStatus>(message.header.view()));
   }
 }
 
-void VersionService::handle_status(int64_t now_us, NodeId leader, pb::ControllerStatus status) {
+void VersionService::handle_status(int64_t now_us, pb::ControllerStatus status) {
   const auto get_order = [](const pb::ControllerStatus& candidate) {
     return std::pair(candidate.leader_term(), candidate.sequence());
   };
@@ -47,16 +95,9 @@ void VersionService::handle_status(int64_t now_us, NodeId leader, pb::Controller
   const bool has_leader = leader_status_ && leader_status_->is_current;
   if (has_leader && get_order(status) <= get_order(leader_status_->status)) return;
   // A new leader must not learn of an outdated read.
-  if (!has_leader || status.leader_term() != leader_status_->status.leader_term()) recent_.reset();
-  if (recent_) {
-    const uint32_t known_version =
-        status.versions().empty() ? 0 : status.versions().rbegin()->version();
-    pb::StoreSummary summary = recent_->summary;
-    for (const VersionPointer& version : recent_->active) {
-      if (version->get_number() <= known_version) continue;
-      summary.add_newer_versions(version->content.data(), version->content.size());
-    }
-    transport_.send_message(leader, make_message(Channel::kStatus, summary));
+  if (!has_leader || status.leader_term() != leader_status_->status.leader_term()) {
+    recent_.reset();
+    ++status_session_;
   }
   if (!status.versions().empty()) {
     const int64_t time_us = status.deactivation_us() != 0 ? status.deactivation_us()
@@ -64,6 +105,20 @@ void VersionService::handle_status(int64_t now_us, NodeId leader, pb::Controller
     has_outdated_fences_ |= set_oldest_version(now_us, status.versions(0), time_us);
   }
   leader_status_ = LeaderStatus{std::move(status), now_us, true};
+  if (recent_) send_summary();
+}
+
+void VersionService::send_summary() {
+  const pb::ControllerStatus& status = leader_status_->status;
+  const uint32_t known_version =
+      status.versions().empty() ? 0 : status.versions().rbegin()->version();
+  pb::StoreSummary summary = recent_->summary;
+  for (const VersionPointer& version : recent_->active) {
+    if (version->get_number() <= known_version) continue;
+    summary.add_newer_versions(version->content.data(), version->content.size());
+  }
+  transport_.send_message({Role::kController, static_cast<uint16_t>(status.leader_index())},
+                          make_message(Channel::kStatus, summary));
 }
 
 bool VersionService::set_oldest_version(int64_t now_us, const pb::VersionInfo& info,
@@ -92,73 +147,91 @@ void VersionService::handle_tick(int64_t now_us) {
   const bool is_repeat_due = has_outdated_fences_ && copied_epoch_ == timing_.get_epoch(now_us);
   const bool is_copy_due =
       (copied_epoch_ < due_epoch || is_repeat_due) && idle_us >= retry_interval_us;
-  const bool is_answer_due = (!recent_ || !requests_.empty()) && idle_us >= retry_interval_us / 4;
+  const bool is_answer_due =
+      (!recent_ || !requests_.is_empty()) && idle_us >= retry_interval_us / 4;
   if (is_copy_due || is_answer_due) start_read(now_us, is_copy_due);
 }
 
+std::optional<std::vector<uint32_t>> VersionService::list_required_versions(int64_t now_us) const {
+  std::vector<uint32_t> numbers;
+  if (exchange_.has_all_answers(now_us)) return numbers;
+  // A status that has waited in a queue proves nothing, so its own time counts.
+  if (!leader_status_ || leader_status_->status.versions().empty() ||
+      has_elapsed(now_us, leader_status_->status.time_us(), kMaxVersionEvidenceAgeUs)) {
+    return std::nullopt;
+  }
+  for (const pb::VersionInfo& info : leader_status_->status.versions()) {
+    numbers.push_back(info.version());
+  }
+  return numbers;
+}
+
 void VersionService::start_read(int64_t now_us, bool should_copy) {
-  struct Result {
-    std::shared_ptr<const RecentVersions> recent;
-    bool has_copied = false;
-    std::string error;
-  };
-  const auto result = std::make_shared<Result>();
   const Epoch epoch = timing_.get_epoch(now_us);
   const bool has_versions = leader_status_ && !leader_status_->status.versions().empty();
-  const uint32_t oldest_version = has_versions ? leader_status_->status.versions(0).version() : 0;
-  const Epoch first_missed_epoch =
-      std::max(first_missed_epoch_, epoch - std::min(epoch, kMaxMissedEpochCount));
+  const auto task = std::make_shared<ReadTask>(
+      ReadTask{.epoch = epoch,
+               .oldest_version = has_versions ? leader_status_->status.versions(0).version() : 0,
+               .should_copy = should_copy,
+               .first_missed_epoch =
+                   std::max(first_missed_epoch_, epoch - std::min(epoch, kMaxMissedEpochCount)),
+               .fences = fences_,
+               .required_versions = list_required_versions(now_us),
+               .learned_versions = exchange_.list_learned_versions(now_us),
+               .requests = std::exchange(requests_, {}),
+               .status_session = status_session_});
   is_reading_ = true;
   if (should_copy) has_outdated_fences_ = false;
   executor_.submit_task(
-      [&store = store_, result, epoch, oldest_version, should_copy, first_missed_epoch,
-       fences = fences_] {
+      [&store = store_, task] {
         try {
-          result->recent =
-              std::make_shared<RecentVersions>(read_recent_versions(store, epoch, oldest_version));
-          if (!should_copy) return;
-          const std::vector<VersionPointer>& active = result->recent->active;
-          save_fences(store, fences.list_fences(active, epoch));
-          copy_versions(store, active, epoch);
-          result->has_copied = true;
-          const Epoch first_epoch = std::max(first_missed_epoch, store.get_first_served_epoch());
-          for (Epoch missed_epoch = first_epoch; missed_epoch < epoch; ++missed_epoch)
-            save_fences(store, fences.list_past_fences(active, missed_epoch));
+          task->run(store);
         } catch (const Error& error) {
-          result->error = error.what();
+          task->error = error.what();
         }
       },
-      [this, result, epoch, should_copy, requests = std::exchange(requests_, {})](int64_t end_us) {
-        is_reading_ = false;
-        last_read_us_ = end_us;
-        const bool has_failed = !result->error.empty();
-        if (!std::exchange(has_failed_, has_failed) && has_failed) {
-          log_warning("cannot read or copy the current version: {}", result->error);
-        }
-        if (should_copy && !has_failed) copied_epoch_ = epoch;
-        if (should_copy)
-          first_missed_epoch_ =
-              result->has_copied ? UINT64_MAX : std::min(first_missed_epoch_, epoch);
-        has_outdated_fences_ |= should_copy && has_failed;
-        if (!result->recent) return;
-        recent_ = result->recent;
-        if (!recent_->active.empty()) {
-          // The leader's status or the newest version named the oldest one. This clock may be slow.
-          const int64_t time_us =
-              std::max({end_us, leader_status_ ? leader_status_->status.time_us() : 0,
-                        recent_->active.back()->get_info().commit_us()});
-          set_oldest_version(end_us, recent_->active.front()->get_info(), time_us);
-        }
-        answer_requests(requests);
-      });
+      [this, task](int64_t end_us) { finish_read(end_us, *task); });
 }
 
-void VersionService::answer_requests(const Requests& requests) {
-  if (recent_->active.empty()) return;
-  for (const auto& [router, incarnation] : requests) {
+void VersionService::finish_read(int64_t now_us, const ReadTask& task) {
+  is_reading_ = false;
+  last_read_us_ = now_us;
+  const bool has_failed = !task.error.empty();
+  if (!std::exchange(has_failed_, has_failed) && has_failed) {
+    log_warning("cannot read or copy the current version: {}", task.error);
+  }
+  if (task.should_copy) {
+    if (!has_failed) copied_epoch_ = task.epoch;
+    first_missed_epoch_ =
+        task.has_saved_fences ? UINT64_MAX : std::min(first_missed_epoch_, task.epoch);
+    has_outdated_fences_ |= has_failed || !task.has_saved_fences;
+  }
+  if (!task.recent) return;
+  const std::vector<VersionPointer>& active = task.recent->active;
+  // A new leader must not learn of a read that began before its term, and it waits for this one.
+  if (task.status_session == status_session_ && !std::exchange(recent_, task.recent) &&
+      leader_status_) {
+    send_summary();
+  }
+  for (const auto& [collector, request] : task.requests.collectors) {
+    exchange_.send_answer(collector, request, active);
+  }
+  if (!task.is_current) {
+    // Routers repeat their requests.
+    if (!task.requests.routers.empty() || (task.should_copy && !task.has_saved_fences)) {
+      exchange_.send_requests(now_us, active);
+    }
+    return;
+  }
+  if (active.empty()) return;
+  // The leader's status or the newest version named the oldest one. This clock may be slow.
+  const int64_t time_us = std::max({now_us, leader_status_ ? leader_status_->status.time_us() : 0,
+                                    active.back()->get_info().commit_us()});
+  set_oldest_version(now_us, active.front()->get_info(), time_us);
+  for (const auto& [router, incarnation] : task.requests.routers) {
     transport_.send_message(
         {Role::kRouter, router},
-        make_message(Channel::kVersion, make_assignment(recent_->active, router, incarnation)));
+        make_message(Channel::kVersion, make_assignment(active, router, incarnation)));
     ++confirmation_count_;
   }
 }

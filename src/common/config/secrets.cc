@@ -60,9 +60,12 @@ void write_etcd_config(const Deployment& deployment, size_t member_index) {
   std::ostringstream revocation_list;  // A stream quotes a path.
   revocation_list << get_etcd_directory(deployment, member_index) / kEtcdRevocationListFileName;
   const EtcdMemberConfig& member = deployment.etcd_members[member_index];
-  // etcd advises a heartbeat per round trip and an election timeout of ten, and allows 50 s.
-  const int64_t heartbeat_ms =
-      std::clamp<int64_t>(2 * deployment.timing.path_delay_us / kMillisecondUs, 100, 5000);
+  // etcd advises a heartbeat per round trip and an election timeout of ten, and allows 50 s. The
+  // default path delay is far above the delay between sites, for which etcd's own default suffices.
+  const int64_t path_delay_us = deployment.timing.path_delay_us;
+  const int64_t heartbeat_ms = path_delay_us <= Timing().path_delay_us
+                                   ? 100
+                                   : std::min<int64_t>(2 * path_delay_us / kMillisecondUs, 5000);
   // A multihomed peer connects from addresses that its certificate does not name. etcd 3.4 ignores
   // the flag for that when it has a file, so the file sets the flag's field, SkipClientSANVerify.
   // The same holds for CRLFile, which etcd reads at each handshake.

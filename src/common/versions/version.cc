@@ -92,7 +92,7 @@ const pb::VersionTimeline* find_last_timeline(const pb::ControllerStatus& status
 }
 
 pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterId router,
-                               uint64_t router_incarnation) {
+                               uint64_t router_incarnation, uint32_t acknowledged_version) {
   pb::Assignment assignment;
   assignment.set_router_incarnation(router_incarnation);
   for (const VersionPointer& version : versions) {
@@ -100,7 +100,9 @@ pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterI
     ranges.set_version(version->get_number());
     ranges.set_cutover_us(version->get_info().cutover_us());
     ranges.set_next_key_version(version->get_info().next_key_version());
-    *ranges.mutable_ranges() = version->get_table(router);
+    if (version->get_number() > acknowledged_version) {
+      *ranges.mutable_ranges() = version->get_table(router);
+    }
   }
   *assignment.mutable_hash_keys() = versions.back()->get_info().hash_keys();
   return assignment;

@@ -58,8 +58,9 @@ void apply_timelines(const VersionTimelines& timelines, Infos& infos) {
 // The newest timeline of `status` that has ended, or null.
 const pb::VersionTimeline* find_last_timeline(const pb::ControllerStatus& status);
 
-// `versions` are the active ones, ascending and not empty.
+// `versions` are the active ones, ascending and not empty. Omits the ranges of the versions up to
+// `acknowledged_version`, which the router would ignore.
 pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterId router,
-                               uint64_t router_incarnation);
+                               uint64_t router_incarnation, uint32_t acknowledged_version = 0);
 
 }  // namespace flowstitch

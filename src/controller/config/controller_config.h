@@ -13,8 +13,6 @@
 
 namespace flowstitch::controller {
 
-inline constexpr int64_t kMaxLeaseSeconds = 5;
-
 struct ControllerConfig {
   uint16_t index = 0;
   uint64_t incarnation = 0;  // The start time of the process.
@@ -49,6 +47,7 @@ struct ControllerConfig {
   // etcd grants no lease shorter than 2 s.
   int64_t get_lease_seconds() const {
     constexpr int64_t kLeasesPerEpoch = 20;
+    constexpr int64_t kMaxLeaseSeconds = 5;
     return std::clamp<int64_t>(timing.epoch_us / kLeasesPerEpoch / kSecondUs, 2, kMaxLeaseSeconds);
   }
 };

@@ -49,7 +49,15 @@ struct EtcdResult {
   std::map<std::string, int64_t> leases;      // Of those keys that have one.
 };
 
-// Linearizable and blocking; for one thread at a time. Every method throws UnavailableError if it
+struct EtcdLeaseTime {
+  int64_t granted_seconds = 0;  // etcd raises a short TTL to 1.5 election timeouts.
+  // Rounded down. A new etcd leader restarts each lease, and adds an election timeout.
+  int64_t remaining_seconds = 0;
+
+  bool was_renewed_in_last_second() const { return remaining_seconds + 1 == granted_seconds; }
+};
+
+// Linearizable and blocking. Every method throws UnavailableError if it
 // gets no answer. The operation may then still take effect, at any later time.
 class EtcdClient {
  public:
@@ -61,9 +69,8 @@ class EtcdClient {
   // Neither fails for a lease that has expired.
   virtual void renew_lease(int64_t lease) = 0;
   virtual void revoke_lease(int64_t lease) = 0;
-  // etcd raises a short TTL to 1.5 election timeouts. Revokes such a lease if it would have expired
-  // with `ttl_seconds`. A client that grants the requested TTLs has nothing to do.
-  virtual void enforce_lease_ttl(int64_t /*lease*/, int64_t /*ttl_seconds*/) {}
+  // Returns nothing for a lease that has expired.
+  virtual std::optional<EtcdLeaseTime> read_lease_time(int64_t lease) = 0;
 };
 
 }  // namespace flowstitch::controller

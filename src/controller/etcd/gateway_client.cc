@@ -4,25 +4,24 @@
 
 #include <absl/strings/escaping.h>
 
+#include <atomic>
 #include <nlohmann/json.hpp>
 
 #include "common/base/error.h"
-#include "common/base/log.h"
-#include "common/http/client.h"
+#include "controller/etcd/member_pool.h"
 
 namespace flowstitch::controller {
 namespace {
 
 using Json = nlohmann::json;
 
-constexpr int64_t kConnectTimeoutUs = kSecondUs;
 constexpr int64_t kReadTimeoutUs = 3 * kSecondUs;
-// Only a handshake presents a renewed certificate, or lets etcd refuse a revoked one.
-constexpr int64_t kMaxConnectionAgeUs = 60 * kSecondUs;
+constexpr int64_t kLeaseTimeTimeoutUs = kSecondUs;
 constexpr int kOkStatus = 200;
 constexpr int kBadRequestStatus = 400;
 constexpr int kNotFoundStatus = 404;
 constexpr std::string_view kRevokePath = "/v3/lease/revoke";
+constexpr std::string_view kLeaseTimePath = "/v3/lease/timetolive";
 constexpr std::string_view kCompactionPath = "/v3/kv/compaction";
 constexpr int64_t kKeptRevisionCount = 100;
 
@@ -76,20 +75,24 @@ int64_t decode_integer(const Json& text) {
   return std::strtoll(text.get_ref<const std::string&>().c_str(), nullptr, /*base=*/10);
 }
 
+Json parse_response(std::string_view path, const HttpResponse& response) {
+  if (path == kRevokePath && response.status == kNotFoundStatus) return {};
+  // The history is compacted further already.
+  if (path == kCompactionPath && response.status == kBadRequestStatus) return {};
+  Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+  // A streaming call, such as a renewal, reports its error with status 200.
+  if (response.status != kOkStatus || !body.is_object() || body.contains("error")) {
+    throw UnavailableError("status {}: {:.200}", response.status, response.body);
+  }
+  return body;
+}
+
 class GatewayClient : public EtcdClient {
  public:
   GatewayClient(const Deployment& deployment, const std::string& owner_directory,
-                std::function<bool()> is_partitioned)
-      : is_partitioned_(std::move(is_partitioned)) {
-    for (const EtcdMemberConfig& member : deployment.etcd_members) {
-      members_.push_back({.address = member.client_address,
-                          .tls = deployment.get_etcd_tls_files(owner_directory),
-                          .connect_timeout_us = kConnectTimeoutUs,
-                          .read_timeout_us = kReadTimeoutUs});
-    }
-    if (members_.empty()) throw InputError("{} has no etcd member", deployment.get_config_path());
-    client_ = std::make_unique<HttpClient>(members_.front());
-  }
+                size_t nearest_member, std::function<bool()> is_partitioned)
+      : members_(deployment, owner_directory, nearest_member),
+        is_partitioned_(std::move(is_partitioned)) {}
 
   EtcdResult run_transaction(const EtcdTransaction& transaction) override {
     const Json response = post_request("/v3/kv/txn", encode_transaction(transaction));
@@ -115,21 +118,19 @@ class GatewayClient : public EtcdClient {
 
   void renew_lease(int64_t lease) override {
     post_request("/v3/lease/keepalive", {{"ID", std::to_string(lease)}});
+    members_.probe_nearest_member();
   }
 
   void revoke_lease(int64_t lease) override {
     post_request(kRevokePath, {{"ID", std::to_string(lease)}});
   }
 
-  void enforce_lease_ttl(int64_t lease, int64_t ttl_seconds) override {
-    const Json response = post_request("/v3/lease/timetolive", {{"ID", std::to_string(lease)}});
-    if (!response.contains("grantedTTL") || !response.contains("TTL")) return;  // It is expiring.
-    const int64_t granted_seconds = decode_integer(response["grantedTTL"]);
-    // The remaining time is rounded down.
-    if (granted_seconds - decode_integer(response["TTL"]) <= ttl_seconds) return;
-    log_warning("revoking a lease of {} s that was not renewed for {} s", granted_seconds,
-                ttl_seconds);
-    revoke_lease(lease);
+  std::optional<EtcdLeaseTime> read_lease_time(int64_t lease) override {
+    const Json response = post_request(kLeaseTimePath, {{"ID", std::to_string(lease)}});
+    members_.probe_nearest_member();
+    if (!response.contains("grantedTTL")) return std::nullopt;
+    return {{decode_integer(response["grantedTTL"]),
+             response.contains("TTL") ? decode_integer(response["TTL"]) : 0}};
   }
 
  private:
@@ -145,38 +146,25 @@ class GatewayClient : public EtcdClient {
     }
   }
 
-  HttpClient& get_client() {
-    const int64_t now_us = read_clock_us(CLOCK_MONOTONIC);
-    if (client_ && now_us - client_start_us_ < kMaxConnectionAgeUs) return *client_;
-    try {
-      client_ = std::make_unique<HttpClient>(members_[member_index_]);
-    } catch (const InputError& error) {
-      throw UnavailableError("{}", error.what());  // A key and its certificate are being replaced.
-    }
-    client_start_us_ = now_us;
-    return *client_;
-  }
-
   Json post_request(std::string_view path, const Json& request) {
+    // A member forwards this request to etcd's leader, and waits long for one that has just failed.
+    const bool is_lease_time = path == kLeaseTimePath;
+    MemberPool::Connection connection =
+        members_.take_connection(is_lease_time ? kLeaseTimeTimeoutUs : kReadTimeoutUs);
+    const size_t member_index = connection.member_index;
+    bool has_response = false;
     try {
       throw_if_partitioned();
-      const HttpResponse response = get_client().send_request(
+      const HttpResponse response = connection.client->send_request(
           {.method = "POST", .path = std::string(path), .body = request.dump()});
       throw_if_partitioned();
-      if (path == kRevokePath && response.status == kNotFoundStatus) return {};
-      // The history is compacted further already.
-      if (path == kCompactionPath && response.status == kBadRequestStatus) return {};
-      Json body = Json::parse(response.body, nullptr, /*allow_exceptions=*/false);
-      // A streaming call, such as a renewal, reports its error with status 200.
-      if (response.status != kOkStatus || !body.is_object() || body.contains("error")) {
-        throw UnavailableError("status {}: {:.200}", response.status, response.body);
-      }
+      has_response = true;
+      Json body = parse_response(path, response);
+      members_.return_connection(std::move(connection));
       return body;
     } catch (const UnavailableError& error) {
-      const size_t failed_index = member_index_;
-      member_index_ = (member_index_ + 1) % members_.size();
-      client_.reset();
-      throw UnavailableError("{} failed on etcd member {}: {}", path, failed_index, error.what());
+      members_.report_failure(member_index, /*may_be_running=*/has_response || is_lease_time);
+      throw UnavailableError("{} failed on etcd member {}: {}", path, member_index, error.what());
     }
   }
 
@@ -184,20 +172,19 @@ class GatewayClient : public EtcdClient {
     if (is_partitioned_ && is_partitioned_()) throw UnavailableError("injected partition");
   }
 
+  MemberPool members_;
   std::function<bool()> is_partitioned_;
-  std::vector<HttpClientOptions> members_;
-  size_t member_index_ = 0;
-  std::unique_ptr<HttpClient> client_;  // Of that member.
-  int64_t client_start_us_ = read_clock_us(CLOCK_MONOTONIC);
-  int64_t compacted_revision_ = 0;
+  std::atomic<int64_t> compacted_revision_ = 0;
 };
 
 }  // namespace
 
 std::unique_ptr<EtcdClient> make_gateway_client(const Deployment& deployment,
                                                 const std::string& owner_directory,
+                                                size_t nearest_member,
                                                 std::function<bool()> is_partitioned) {
-  return std::make_unique<GatewayClient>(deployment, owner_directory, std::move(is_partitioned));
+  return std::make_unique<GatewayClient>(deployment, owner_directory, nearest_member,
+                                         std::move(is_partitioned));
 }
 
 }  // namespace flowstitch::controller

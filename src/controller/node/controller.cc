@@ -41,7 +41,7 @@ Controller::Controller(ControllerConfig config, const ControllerEnvironment& env
       saver_(config_, transport_),
       planner_executor_(environment.planner_executor),
       routers_(config_),
-      election_(config_, environment.etcd, environment.etcd_executor,
+      election_(config_, environment.lease_channel, environment.write_channel,
                 std::bind_front(&Controller::handle_term, this)),
       replanner_(config_, environment.start_deadline),
       solver_(config_.planner, environment.solver_executor, environment.start_deadline),
@@ -57,7 +57,7 @@ void Controller::handle_message(int64_t now_us, NodeId source, const Message& me
     handle_feed_update(now_us, parse_proto<pb::TopologyUpdate>(message.header.view()));
   } else if (message.channel == Channel::kStatus && leader_) {
     require_role(source, Role::kCollector, "a store summary");
-    leader_->handle_summary(now_us, source.index / kReplicaCount,
+    leader_->handle_summary(now_us, source.index,
                             parse_proto<pb::StoreSummary>(message.header.view()));
   }
 }
@@ -99,6 +99,10 @@ void Controller::handle_report(int64_t now_us, RouterId router, pb::RouterReport
     throw InputError("a report has newest_version {}; the limit is {}", report.newest_version(),
                      kMaxReportedVersion);
   }
+  if (report.hash_key_checks_size() != report.hash_key_ids_size()) {
+    throw InputError("a report has {} hash_key_ids and {} hash_key_checks",
+                     report.hash_key_ids_size(), report.hash_key_checks_size());
+  }
   if (report.has_load()) validate_load(report.load());
   if (!routers_.add_report(now_us, router, report, election_.get_started_check())) return;
   const std::optional<pb::Assignment> endpoints = endpoints_.handle_report(now_us, router, report);
@@ -123,7 +127,7 @@ void Controller::handle_feed_update(int64_t now_us, const pb::TopologyUpdate& up
   apply_topology(update);
   if (leader_ && routes_ != former_routes) leader_->handle_link_event(now_us, update);
   last_feed_update_us_ = now_us;
-  feed_clock_offset_us_ = update.time_us() == 0 ? 0 : update.time_us() - now_us;
+  feed_clock_offset_us_ = update.time_us() - now_us;
 }
 
 void Controller::apply_topology(const pb::TopologyUpdate& update) {

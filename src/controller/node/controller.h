@@ -14,8 +14,8 @@ namespace flowstitch::controller {
 // Everything through which a controller acts. All executors must stop before it is destroyed.
 struct ControllerEnvironment {
   Transport& transport;
-  EtcdClient& etcd;
-  TaskExecutor& etcd_executor;
+  EtcdChannel lease_channel;
+  EtcdChannel write_channel;
   TaskExecutor& planner_executor;
   TaskExecutor& solver_executor;
   DeadlineFactory start_deadline;  // May be empty.

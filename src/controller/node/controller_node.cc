@@ -78,17 +78,22 @@ class ControllerHost {
  private:
   void run_one_controller() {
     const Deployment deployment = loaded_.deployment;
-    const auto etcd = make_gateway_client(deployment, deployment.get_node_directory(self_),
-                                          [this] { return runtime_.is_partitioned(); });
+    const auto etcd =
+        make_gateway_client(deployment, deployment.get_node_directory(self_), self_.index,
+                            [this] { return runtime_.is_partitioned(); });
     config_.incarnation = runtime_.get_time_us();
     bool is_outdated = false;
     try {
-      WorkerExecutor etcd_executor(runtime_);
+      WorkerExecutor lease_executor(runtime_);
+      WorkerExecutor write_executor(runtime_);
       WorkerExecutor planner_executor(runtime_);
       WorkerExecutor solver_executor(runtime_);
-      controller_.emplace(config_,
-                          ControllerEnvironment{runtime_.get_transport(), *etcd, etcd_executor,
-                                                planner_executor, solver_executor, start_deadline});
+      controller_.emplace(config_, ControllerEnvironment{runtime_.get_transport(),
+                                                         {*etcd, lease_executor},
+                                                         {*etcd, write_executor},
+                                                         planner_executor,
+                                                         solver_executor,
+                                                         start_deadline});
       runtime_.run({&*controller_, &follower_}, kControllerTickUs);
       controller_->cancel_solves();
     } catch (const OutdatedDeploymentError& error) {

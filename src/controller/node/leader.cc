@@ -4,12 +4,11 @@
 #include <set>
 
 #include "common/base/log.h"
+#include "controller/rollout/version_limits.h"
 
 namespace flowstitch::controller {
 namespace {
 
-// Bounds the size of assignments, and how many owners record one flow.
-constexpr size_t kMaxActiveVersionCount = 8;
 constexpr uint32_t kFirstHashKeyId = 1;
 constexpr Epoch kKeyRotationEpochCount = 2;  // Leaves at least one whole epoch for delivery.
 
@@ -22,11 +21,6 @@ bool contains_router(const RouterList& routers, RouterId router) {
 bool exclude_same_routers(const pb::VersionInfo& left, const pb::VersionInfo& right) {
   return std::ranges::equal(left.fenced_routers(), right.fenced_routers()) &&
          std::ranges::equal(left.drained_routers(), right.drained_routers());
-}
-
-bool schedules_rotation(const pb::VersionInfo& previous, const pb::VersionInfo& next) {
-  const Epoch epoch = next.hash_keys().next_key_epoch();
-  return epoch != 0 && epoch != previous.hash_keys().next_key_epoch();
 }
 
 uint32_t get_last_key_id(const pb::HashKeySchedule& schedule) {
@@ -75,8 +69,8 @@ Leader::Leader(int64_t now_us, const Term& term, const LeaderEnvironment& enviro
       config_(environment.config),
       routers_(environment.routers),
       election_(environment.election),
-      rollout_(config_, routers_, environment.transport),
-      publisher_(config_, environment.election, environment.saver, rollout_, timelines_,
+      rollout_(now_us, config_, routers_, environment.transport),
+      publisher_(config_, routers_, environment.election, environment.saver, rollout_, timelines_,
                  term.versions),
       fencing_(now_us, config_, routers_, rollout_),
       clock_checker_(config_, routers_, environment.transport) {}
@@ -87,8 +81,8 @@ void Leader::handle_report(int64_t now_us, RouterId router, const pb::RouterRepo
   clock_checker_.handle_reading(now_us, router, report.clock_reading());
 }
 
-void Leader::handle_summary(int64_t now_us, uint16_t shard, const pb::StoreSummary& summary) {
-  publisher_.handle_summary(now_us, shard, summary);
+void Leader::handle_summary(int64_t now_us, uint16_t collector, const pb::StoreSummary& summary) {
+  publisher_.handle_summary(now_us, collector, summary);
   fencing_.handle_summary(now_us, summary);
 }
 
@@ -109,10 +103,19 @@ const pb::VersionInfo& Leader::get_newest_info() const {
 }
 
 std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointer& routes) const {
-  if (!publisher_.is_idle()) return {};
-  const std::vector<VersionPointer>& versions = rollout_.get_versions();
+  if (!publisher_.accepts_version(now_us)) return {};
   const bool is_blocked = rollout_.is_blocked(now_us);
-  if (versions.size() >= kMaxActiveVersionCount && !is_blocked) return {};
+  if (is_blocked && publisher_.has_unsent_versions()) return {};
+  const std::vector<VersionPointer> versions = publisher_.list_active_versions();
+  const int64_t rollout_us = rollout_.get_rollout_us();
+  const QuotaState move_quota =
+      evaluate_quota(now_us, versions, /*keeps_ranges=*/false, rollout_us);
+  if (!move_quota.allows_version && !is_blocked) return {};
+  // The routers' reports are the only evidence of the numbers that a silent shard may hold.
+  if (publisher_.may_lack_numbers(now_us) &&
+      2 * routers_.count_routers_with_version(1) <= config_.get_router_count()) {
+    return {};
+  }
 
   // Every router holds the oldest version, so a plan that starts from it and freezes the
   // unreachable routers restores their ranges and can be deactivated without them.
@@ -122,6 +125,7 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
                      .current = is_blocked ? versions.front() : publisher_.get_newest_version()}};
   proposal.predecessor = publisher_.get_newest_version();
   pb::VersionInfo& info = proposal.info;
+  info.set_only_removes_ranges(move_quota.is_full);
   info.set_feed_incarnation(routes->update.incarnation());
   info.set_link_event_count(routes->update.event_count());
   *info.mutable_hash_keys() = choose_hash_keys(now_us);
@@ -134,9 +138,12 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   info.set_cause_us(follows_link_event ? routes->update.last_event_us() : now_us);
   info.mutable_timeline()->set_detected_us(link_events_.empty() ? now_us
                                                                 : link_events_.front().second);
-  proposal.request.needs_version = proposal.cause.has_value();
   proposal.request.may_keep_ranges =
       !versions.empty() && exclude_same_routers(proposal.request.current->get_info(), info);
+  proposal.request.needs_version =
+      proposal.cause &&
+      (is_blocked || !proposal.request.may_keep_ranges ||
+       evaluate_quota(now_us, versions, /*keeps_ranges=*/true, rollout_us).allows_version);
   const int64_t boundary_us = config_.timing.get_end_us(config_.timing.get_epoch(now_us));
   // A fence covers whole epochs.
   proposal.request.needs_boundary =
@@ -148,14 +155,18 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
 
 void Leader::assign_router_modes(int64_t now_us, Proposal& proposal) const {
   const VersionPointer& current = proposal.request.current;
+  const bool keeps_fences = publisher_.has_unavailable_shard(now_us);
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {
     // No router records before the first version, so that one may give ranges to any of them.
-    const bool can_change = !current || rollout_.is_reachable(now_us, router);
+    const bool can_change =
+        !current || (rollout_.is_reachable(now_us, router) && !proposal.info.only_removes_ranges());
     const bool is_drained =
         config_.retired_routers.contains(router) ||
         (can_change ? election_.get_requests().drained_routers.contains(router)
                     : contains_router(current->get_info().drained_routers(), router));
-    const bool is_fenced = fencing_.should_fence(now_us, router);
+    const bool is_fenced = keeps_fences
+                               ? contains_router(get_newest_info().fenced_routers(), router)
+                               : fencing_.should_fence(now_us, router);
     if (is_drained) proposal.info.add_drained_routers(router);
     if (is_fenced) add_fence(router, proposal);
     if (!can_change && !is_drained && !is_fenced) proposal.info.add_frozen_routers(router);
@@ -190,12 +201,14 @@ std::vector<RouterId> Leader::list_recording_routers() const {
   return routers;
 }
 
-// The check value of the routers' key `key_id`, or nothing if they cannot rotate to it now. It is 0
-// if a router reports none.
+// The check value of the routers' key `key_id`, or nothing if they cannot rotate to it now.
 std::optional<uint32_t> Leader::find_rotation_check(int64_t now_us, uint32_t key_id) const {
   // A rotation must supersede all ranges in force. Otherwise a router could record under an earlier
   // version with the new key, while one that missed the rotation uses the former key.
-  if (rollout_.get_versions().size() != 1) return std::nullopt;
+  if (rollout_.get_versions().size() != 1 || publisher_.has_unsent_versions() ||
+      publisher_.has_unavailable_shard(now_us)) {
+    return std::nullopt;
+  }
   // Ranges are disjoint only under one key, so every router that may record must switch.
   std::set<uint32_t> checks;
   for (const RouterId router : list_recording_routers()) {
@@ -208,9 +221,8 @@ std::optional<uint32_t> Leader::find_rotation_check(int64_t now_us, uint32_t key
     }
     checks.insert(state.key_checks.at(key_id));
   }
-  const bool has_unknown_check = checks.erase(0) > 0;
   if (checks.size() > 1) return std::nullopt;
-  return has_unknown_check || checks.empty() ? 0 : *checks.begin();
+  return checks.empty() ? 0 : *checks.begin();
 }
 
 // Whether the version or a router uses a key with the id of `schedule`, but not with `key_check`.
@@ -247,10 +259,9 @@ bool Leader::is_behind_routers() const {
   const pb::VersionInfo& newest = get_newest_info();
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {
     const RouterState& state = routers_.get_state(router);
-    const bool has_other_content =
-        state.newest_cutover_us != 0 && state.newest_cutover_us != newest.cutover_us();
     if (state.newest_version > newest.version() ||
-        (state.newest_version == newest.version() && has_other_content)) {
+        (state.newest_version == newest.version() &&
+         state.newest_cutover_us != newest.cutover_us())) {
       return true;
     }
   }
@@ -297,12 +308,14 @@ int64_t Leader::choose_cutover_us(int64_t now_us) const {
 }
 
 // Routers hold greater numbers if both etcd and the collectors have lost their data.
-uint32_t Leader::choose_version_number() const {
+uint32_t Leader::choose_version_number(int64_t now_us) const {
   uint32_t number = get_newest_info().version();
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {
     number = std::max(number, routers_.get_state(router).newest_version);
   }
-  return number + 1;
+  // A former leader can have saved further versions that no router has received. Each takes up to
+  // two numbers.
+  return number + 1 + (publisher_.may_lack_numbers(now_us) ? 2 * kMaxActiveVersionCount : 0);
 }
 
 std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& proposal,
@@ -330,7 +343,7 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
           : last_result_.move_cause.value_or(VersionCause::kImprovement);
   const VersionCause cause = find_cause(get_newest_info(), info).value_or(other_cause);
   info.set_cause(get_cause_name(cause));
-  info.set_version(choose_version_number());
+  info.set_version(choose_version_number(now_us));
   if (info.hash_keys().next_key_epoch() > config_.timing.get_epoch(now_us)) {
     // Each key gives a flow another owner, so the same ranges need a number for each.
     info.set_next_key_version(info.version());
@@ -349,12 +362,14 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
   info.set_min_coverage(evaluation.min_coverage);
   info.set_total_coverage(evaluation.total_coverage);
   info.set_peak_utilization(evaluation.peak_utilization);
+  info.set_keeps_ranges(!last_result_.move_cause &&
+                        proposal.request.current == proposal.predecessor);
   info.set_moved_share(last_result_.moved_share);
   for (const RouterId router : last_result_.unreplaced_routers) info.add_unreplaced_routers(router);
 
   const std::vector<VersionPointer>& versions = rollout_.get_versions();
   stored.set_oldest_version(versions.empty() ? info.version() : versions.front()->get_number());
-  if (!versions.empty()) {
+  if (!versions.empty() && !publisher_.has_unsent_versions()) {
     stored.set_previous_send_us(rollout_.get_send_us(versions.back()->get_number()));
   }
   for (const pb::VersionTimeline& timeline : timelines_.list_timelines()) {

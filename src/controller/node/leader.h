@@ -36,7 +36,7 @@ class Leader {
   Leader(int64_t now_us, const Term& term, const LeaderEnvironment& environment);
 
   void handle_report(int64_t now_us, RouterId router, const pb::RouterReport& report);
-  void handle_summary(int64_t now_us, uint16_t shard, const pb::StoreSummary& summary);
+  void handle_summary(int64_t now_us, uint16_t collector, const pb::StoreSummary& summary);
   void handle_tick(int64_t now_us);
 
   // Returns nothing while no further version may be published.
@@ -61,7 +61,7 @@ class Leader {
   std::optional<uint32_t> find_rotation_check(int64_t now_us, uint32_t key_id) const;
   bool is_other_key_in_use(const pb::HashKeySchedule& schedule, uint32_t key_check) const;
   int64_t choose_cutover_us(int64_t now_us) const;
-  uint32_t choose_version_number() const;
+  uint32_t choose_version_number(int64_t now_us) const;
   const pb::VersionInfo& get_newest_info() const;
   std::string_view get_router_state(int64_t now_us, RouterId router) const;
 

@@ -16,14 +16,14 @@ namespace {
 
 constexpr std::chrono::milliseconds kPollInterval(200);
 
-// Tries each etcd member once. `operation` must be idempotent.
+// Tries each etcd member at least once. `operation` must be idempotent.
 template <typename Operation>
 auto run_on_any_member(const Deployment& deployment, Operation operation) {
   for (size_t attempt = 1;; ++attempt) {
     try {
       return operation();
     } catch (const UnavailableError&) {
-      if (attempt == deployment.etcd_members.size()) throw;
+      if (attempt == 2 * deployment.etcd_members.size()) throw;
     }
   }
 }

@@ -80,7 +80,7 @@ void ClockChecker::handle_tick(int64_t now_us) {
   probed_count_ = 0;
   for (RouterId router = 0; router < clocks_.size(); ++router) {
     const RouterState& state = routers_.get_state(router);
-    if (!state.answers_clock_probes || !routers_.is_reporting(now_us, router)) continue;
+    if (!routers_.is_reporting(now_us, router)) continue;
     ++probed_count_;
     pb::Assignment assignment;
     assignment.set_router_incarnation(state.incarnation);

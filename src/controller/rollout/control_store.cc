@@ -4,7 +4,6 @@
 
 #include "common/base/error.h"
 #include "common/base/log.h"
-#include "controller/config/controller_config.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -77,18 +76,31 @@ std::vector<VersionPointer> read_active_versions(EtcdClient& etcd) {
 ControlStore::ControlStore(EtcdClient& etcd, uint16_t controller_index, int64_t lease_seconds)
     : etcd_(etcd), controller_index_(controller_index), lease_seconds_(lease_seconds) {}
 
-std::optional<Term> ControlStore::run_campaign() {
+CampaignResult ControlStore::run_campaign(bool may_revoke) {
   end_term();
   const EtcdResult leader = etcd_.run_transaction({.reads = {make_prefix_range(kLeaderKey)}});
-  for (const auto& [key, lease] : leader.leases) etcd_.enforce_lease_ttl(lease, kMaxLeaseSeconds);
-  if (!leader.values.empty()) return {};
+  for (const auto& [key, lease] : leader.leases) {
+    const std::optional<EtcdLeaseTime> time = etcd_.read_lease_time(lease);
+    if (time && time->was_renewed_in_last_second()) return {.has_seen_renewal = true};
+    if (!time || !may_revoke) return {};
+    log_warning("revoking a lease of {} s that its leader no longer renews", time->granted_seconds);
+    etcd_.revoke_lease(lease);
+  }
   lease_ = etcd_.grant_lease(lease_seconds_);
-  const EtcdResult result = etcd_.run_transaction(
-      {.condition = EtcdCondition{kLeaderKey, 0},
-       .puts = {{kLeaderKey, std::to_string(controller_index_), lease_}},
-       .reads = {make_prefix_range(kRequestPrefix), make_prefix_range(kVersionPrefix)}});
-  if (!result.has_succeeded) return {};
+  const EtcdResult result =
+      etcd_.run_transaction({.condition = EtcdCondition{kLeaderKey, 0},
+                             .puts = {{kLeaderKey, std::to_string(controller_index_), lease_}}});
+  if (!result.has_succeeded) return {.has_seen_renewal = true};
   term_ = result.revision;
+  return {.term = TermId{term_, lease_}};
+}
+
+std::optional<Term> ControlStore::open_term(const TermId& id) {
+  term_ = id.revision;
+  lease_ = id.lease;
+  const EtcdResult result = run_as_leader(
+      {.reads = {make_prefix_range(kRequestPrefix), make_prefix_range(kVersionPrefix)}});
+  if (!result.has_succeeded) return {};
   Term term{.number = static_cast<uint64_t>(term_), .requests = parse_requests(result)};
   try {
     term.versions = parse_versions(result);

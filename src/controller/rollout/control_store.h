@@ -30,6 +30,16 @@ struct Term {
   OperatorRequests requests;
 };
 
+struct TermId {
+  int64_t revision = 0;  // That created the leader key.
+  int64_t lease = 0;
+};
+
+struct CampaignResult {
+  std::optional<TermId> term;     // Absent if another controller leads.
+  bool has_seen_renewal = false;  // That one has renewed its lease within the last second.
+};
+
 // One controller's session. Its writes take effect only while it holds the leader key. After a
 // write has thrown, further ones fail until the next campaign, which ends the term in etcd. So no
 // write overtakes a lost or delayed one.
@@ -37,8 +47,12 @@ class ControlStore {
  public:
   ControlStore(EtcdClient& etcd, uint16_t controller_index, int64_t lease_seconds);
 
-  // Ends the session's term, if any, and starts a new one unless another controller leads.
-  std::optional<Term> run_campaign();
+  // Ends the session's term, if any, and starts a new one unless another controller leads. With
+  // `may_revoke`, it takes over from a leader that has not renewed its lease in the last second.
+  CampaignResult run_campaign(bool may_revoke = false);
+  // Makes this session write in the term that it or another session has won. Returns nothing if
+  // that term has ended.
+  std::optional<Term> open_term(const TermId& id);
   void end_term();
 
   // Extends the term. Returns nothing if it has ended.

@@ -11,8 +11,15 @@
 
 namespace flowstitch::controller {
 
+// A client, and the executor whose tasks may block on it.
+struct EtcdChannel {
+  EtcdClient& client;
+  TaskExecutor& executor;
+};
+
 // The event loop's side of a ControlStore: campaigns, keeps the term alive and commits. Any doubt
 // about a write ends the term, and the next campaign reads the outcome from etcd.
+// The lease has its own channel, so that renewals and commits never wait for each other.
 class Election {
  public:
   // Receives each new term, and nothing when that term ends.
@@ -20,7 +27,7 @@ class Election {
   // Called only if the write succeeded and its term has not ended.
   using CommitHandler = std::function<void(int64_t now_us)>;
 
-  Election(const ControllerConfig& config, EtcdClient& etcd, TaskExecutor& executor,
+  Election(const ControllerConfig& config, EtcdChannel lease_channel, EtcdChannel write_channel,
            TermHandler handle_term);
 
   void handle_tick(int64_t now_us);
@@ -37,26 +44,32 @@ class Election {
   const OperatorRequests& get_requests() const { return requests_; }
   uint64_t get_error_count() const { return error_count_; }
 
-  // Lets another controller take over at once. Blocks; the executor must have stopped.
+  // Lets another controller take over at once. Blocks; the executors must have stopped.
   void resign_leadership();
 
  private:
   using ResultHandler = std::function<void(int64_t now_us, bool has_answer)>;
 
-  void submit_operation(std::function<void()> operation, ResultHandler handle_result);
+  void submit_operation(TaskExecutor& executor, std::function<void()> operation,
+                        ResultHandler handle_result);
   void submit_write(std::function<bool()> write, CommitHandler handle_commit);
-  void start_campaign();
+  void start_campaign(int64_t now_us);
+  void open_term(const TermId& id);
   void start_confirmation();
   void remove_obsolete_requests();
   void end_term(int64_t now_us, std::string_view reason);
 
   int64_t lease_us_;
+  int64_t takeover_delay_us_;
   const std::set<RouterId>& retired_routers_;
-  ControlStore store_;  // For the executor's tasks only.
-  TaskExecutor& executor_;
+  ControlStore lease_store_;  // For the tasks of lease_executor_ only.
+  TaskExecutor& lease_executor_;
+  ControlStore write_store_;  // For the tasks of write_executor_ only.
+  TaskExecutor& write_executor_;
   TermHandler handle_term_;
 
-  uint64_t term_ = 0;  // 0 while this controller follows.
+  uint64_t term_ = 0;        // 0 while this controller follows.
+  uint64_t term_count_ = 0;  // Numbers of terms repeat if etcd loses its data.
   OperatorRequests requests_;
   bool is_checking_ = false;
   bool is_check_requested_ = false;
@@ -64,6 +77,7 @@ class Election {
   uint64_t passed_check_ = 0;
   int64_t check_start_us_ = 0;
   int64_t lease_start_us_ = 0;
+  int64_t seen_renewal_us_ = 0;  // When another leader was last seen to renew its lease.
   bool has_failed_ = false;
   uint64_t error_count_ = 0;
 };

@@ -31,8 +31,7 @@ Fencing::Fencing(int64_t now_us, const ControllerConfig& config, const RouterTra
       routers_(routers),
       rollout_(rollout),
       last_reachable_us_(config.get_router_count(), now_us),
-      last_manifest_epochs_(config.get_router_count()),
-      last_leader_fence_epochs_(config.get_router_count()) {}
+      last_manifest_epochs_(config.get_router_count()) {}
 
 void Fencing::handle_summary(int64_t now_us, const pb::StoreSummary& summary) {
   // An epoch in the future comes from a wrong clock, and as a maximum it would never be replaced.
@@ -45,10 +44,6 @@ void Fencing::handle_summary(int64_t now_us, const pb::StoreSummary& summary) {
   for (int router = 0; router < count; ++router) {
     Epoch& last_epoch = last_manifest_epochs_[router];
     last_epoch = select_latest(last_epoch, summary.last_manifest_epochs(router));
-  }
-  for (const uint32_t router : summary.next_fenced_routers()) {
-    if (router < config_.get_router_count())
-      last_leader_fence_epochs_[router] = summary.epoch() + 1;
   }
 }
 
@@ -72,12 +67,8 @@ bool Fencing::should_fence(int64_t now_us, RouterId router) const {
     return true;
   const Version& newest = *versions.back();
   if (!is_fenced(newest, router)) return !is_reachable && has_timed_out(now_us, router);
-  // The last summary may be that of the preceding epoch.
-  const Epoch last_epoch = last_leader_fence_epochs_[router];
-  const Epoch epoch = config_.timing.get_epoch(now_us);
-  const bool has_leader_fence = last_epoch == epoch || last_epoch == epoch + 1;
   const bool should_end = is_reachable || should_reinstate_ranges(newest, router);
-  return !should_end || now_us < get_decision_us(now_us) || has_leader_fence;
+  return !should_end || now_us < get_decision_us(now_us);
 }
 
 // A version for the boundary defers all later ones, so it is planned as late as its delivery

@@ -35,8 +35,7 @@ class Fencing {
 
   // Indexed by RouterId. A widespread outage and a fence count as reachable time.
   std::vector<int64_t> last_reachable_us_;
-  std::vector<Epoch> last_manifest_epochs_;      // Indexed by RouterId.
-  std::vector<Epoch> last_leader_fence_epochs_;  // The same, for fences of release 0.5.0.
+  std::vector<Epoch> last_manifest_epochs_;  // Indexed by RouterId.
   Epoch summary_epoch_ = 0;
 };
 

@@ -29,6 +29,9 @@ class ObjectSaver {
     return id;
   }
   bool is_saved(const ObjectId& id) const { return is_saved_.at(id); }
+  bool is_saved_on_any_shard(const ObjectId& id) const {
+    return is_saved(id) || uploader_.is_saved_on_any_shard(id);
+  }
   void forget_object(const ObjectId& id) { is_saved_.erase(id); }
 
   // The owner passes every message and tick on to it.

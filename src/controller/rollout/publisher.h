@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <map>
 #include <optional>
 #include <vector>
 
@@ -10,40 +12,67 @@
 
 namespace flowstitch::controller {
 
+bool schedules_rotation(const pb::VersionInfo& previous, const pb::VersionInfo& next);
+
 // Takes each version through its three steps: committed in etcd, saved on the collectors, sent.
 // Commits each deactivation before it is sent.
+//
+// One shard's quorum suffices for sending, and the saves on the others continue. The first version,
+// and one that changes a fence or schedules a key rotation, wait for every shard.
 class Publisher {
  public:
   // `committed` are the versions that the term inherits. They may never have been saved.
-  Publisher(const ControllerConfig& config, Election& election, ObjectSaver& saver,
-            Rollout& rollout, TimelineTracker& timelines, std::vector<VersionPointer> committed);
+  Publisher(const ControllerConfig& config, const RouterTracker& routers, Election& election,
+            ObjectSaver& saver, Rollout& rollout, TimelineTracker& timelines,
+            const std::vector<VersionPointer>& committed);
   ~Publisher();
 
   void publish_version(const VersionPointer& version);
-  void handle_summary(int64_t now_us, uint16_t shard, const pb::StoreSummary& summary);
+  void handle_summary(int64_t now_us, uint16_t collector, const pb::StoreSummary& summary);
   void advance_versions(int64_t now_us);
 
   // The newest version at any step; null if there is none.
   const VersionPointer& get_newest_version() const { return newest_version_; }
-  // False while a version has not been sent yet, and until the first shard has sent a summary.
-  bool is_idle() const;
+  // Those at any step that are not deactivated, ascending.
+  std::vector<VersionPointer> list_active_versions() const;
+  bool has_unsent_versions() const { return !unsent_versions_.empty(); }
+  // Whether a further version may be planned now.
+  bool accepts_version(int64_t now_us) const;
+  // True if a shard that this leader has not heard from may hold numbers that etcd has lost.
+  bool may_lack_numbers(int64_t now_us) const;
+  // True if a version that waits for every shard would delay those that the others could save.
+  bool has_unavailable_shard(int64_t now_us) const;
 
  private:
-  void start_saving(int64_t now_us);
-  void forget_saves();
+  struct Save {
+    VersionPointer version;
+    ObjectId id;
+    int64_t start_us = 0;
+  };
+
+  void commit_version(const VersionPointer& version);
+  void start_save(int64_t now_us, const VersionPointer& version);
+  void update_saves(int64_t now_us);
+  bool can_send(const Version& version) const;
+  bool have_all_shards_answered(int64_t now_us) const;
   void deactivate_versions(int64_t now_us);
 
   const ControllerConfig& config_;
+  const RouterTracker& routers_;
   Election& election_;
   ObjectSaver& saver_;
   Rollout& rollout_;
   TimelineTracker& timelines_;
 
   VersionPointer newest_version_;
-  std::vector<VersionPointer> unsaved_versions_;  // Committed, ascending.
-  std::vector<ObjectId> saving_ids_;
-  Epoch save_epoch_ = 0;
-  bool has_summary_ = false;
+  std::deque<VersionPointer> unsent_versions_;      // Ascending.
+  uint32_t committed_number_ = 0;                   // Of the newest version in etcd.
+  std::vector<VersionPointer> inherited_versions_;  // Until their saves start.
+  std::map<uint32_t, Save> saves_;  // By number: the active versions that some shard may lack.
+  Epoch save_epoch_ = 0;            // Of the last save.
+  std::map<uint16_t, int64_t> summary_times_us_;  // Of each collector's last summary.
+  std::optional<int64_t> first_summary_us_;
+  bool has_new_version_ = false;  // This leader has chosen a number.
   bool is_deactivating_ = false;
 };
 

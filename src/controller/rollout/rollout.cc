@@ -34,24 +34,33 @@ bool includes_ranges(RouterId router, const pb::RangeTable& table, const pb::Ran
 // The router ignores the ranges of the versions that it holds, so a deactivation is a few bytes.
 Message make_assignment_message(std::span<const VersionPointer> versions, int64_t deactivation_us,
                                 RouterId router, const RouterState& state) {
-  pb::Assignment assignment = make_assignment(versions, router, state.incarnation);
+  pb::Assignment assignment =
+      make_assignment(versions, router, state.incarnation, state.newest_version);
   assignment.set_deactivation_us(deactivation_us);
-  for (pb::VersionRanges& version : *assignment.mutable_versions()) {
-    if (version.version() <= state.newest_version) version.clear_ranges();
-  }
   return make_message(Channel::kControl, assignment);
 }
 
 }  // namespace
 
-Rollout::Rollout(const ControllerConfig& config, const RouterTracker& routers, Transport& transport)
+Rollout::Rollout(int64_t now_us, const ControllerConfig& config, const RouterTracker& routers,
+                 Transport& transport)
     : config_(config),
       routers_(routers),
       transport_(transport),
+      start_us_(now_us),
       deliveries_(config.get_router_count()) {}
 
 void Rollout::add_version(int64_t now_us, VersionPointer version) {
-  progress_[version->get_number()].send_us = now_us;
+  Progress progress{.send_us = now_us};
+  for (RouterId router = 0; router < deliveries_.size(); ++router) {
+    const auto equal = std::find_if(versions_.rbegin(), versions_.rend(), [&](const auto& other) {
+      return are_range_tables_equal(other->get_table(router), version->get_table(router));
+    });
+    progress.table_ids.push_back(equal == versions_.rend()
+                                     ? version->get_number()
+                                     : progress_.at((*equal)->get_number()).table_ids[router]);
+  }
+  progress_[version->get_number()] = std::move(progress);
   versions_.push_back(std::move(version));
   restart_deliveries();
 }
@@ -83,6 +92,7 @@ void Rollout::handle_report(int64_t now_us, RouterId router) {
   if (delay_samples_us_.size() > kDelaySamplesPerRouter * deliveries_.size()) {
     delay_samples_us_.pop_front();
   }
+  delivery_us_.reset();
   delivery.first_send_us.reset();
 }
 
@@ -118,7 +128,8 @@ bool Rollout::send_assignments(int64_t now_us, uint64_t passed_check) {
 
 bool Rollout::holds_version(RouterId router, const Version& version) const {
   const uint32_t acknowledged = routers_.get_state(router).newest_version;
-  if (acknowledged >= version.get_number() || config_.retired_routers.contains(router) ||
+  if (acknowledged >= version.get_number() || version.get_info().only_removes_ranges() ||
+      config_.retired_routers.contains(router) ||
       std::ranges::binary_search(version.get_info().fenced_routers(), router)) {
     return true;
   }
@@ -127,9 +138,12 @@ bool Rollout::holds_version(RouterId router, const Version& version) const {
       routers_.get_state(router).oldest_version <= versions_.front()->get_number();
   const bool is_frozen = std::ranges::binary_search(version.get_info().frozen_routers(), router);
   const pb::RangeTable& table = version.get_table(router);
+  const auto get_table_id = [&](const Version& holder) {
+    return progress_.at(holder.get_number()).table_ids[router];
+  };
   return std::ranges::any_of(versions_, [&](const VersionPointer& other) {
     return ((holds_oldest && other == versions_.front()) || other->get_number() == acknowledged) &&
-           (are_range_tables_equal(other->get_table(router), table) ||
+           (get_table_id(*other) == get_table_id(version) ||
             (is_frozen && includes_ranges(router, other->get_held_table(router), table)));
   });
 }
@@ -188,14 +202,28 @@ bool Rollout::is_reachable(int64_t now_us, RouterId router) const {
 }
 
 bool Rollout::is_blocked(int64_t now_us) const {
-  if (versions_.size() < 2) return false;
+  // A router that has not reconnected to a new leader yet may well hold the newest version.
+  if (versions_.size() < 2 ||
+      !has_elapsed(now_us, start_us_, routers_.get_reconnect_timeout_us())) {
+    return false;
+  }
   for (RouterId router = 0; router < deliveries_.size(); ++router) {
     if (!is_reachable(now_us, router) && !holds_version(router, *versions_.back())) return true;
   }
   return false;
 }
 
+int64_t Rollout::get_rollout_us() const {
+  return get_delivery_us() + 2 * config_.timing.get_guard_us() +
+         get_report_interval_us(config_.timing);
+}
+
 int64_t Rollout::get_delivery_us() const {
+  if (!delivery_us_) delivery_us_ = compute_delivery_us();
+  return *delivery_us_;
+}
+
+int64_t Rollout::compute_delivery_us() const {
   if (delay_samples_us_.empty()) {
     return kAssumedDeliveryIntervalCount * get_report_interval_us(config_.timing);
   }

@@ -17,7 +17,8 @@ namespace flowstitch::controller {
 // active version, so mixed versions overlap and leave no gap.
 class Rollout {
  public:
-  Rollout(const ControllerConfig& config, const RouterTracker& routers, Transport& transport);
+  Rollout(int64_t now_us, const ControllerConfig& config, const RouterTracker& routers,
+          Transport& transport);
 
   // `version` must be committed, saved and newer than the others.
   void add_version(int64_t now_us, VersionPointer version);
@@ -44,6 +45,8 @@ class Rollout {
 
   // The time in which nearly all routers acknowledge an assignment.
   int64_t get_delivery_us() const;
+  // The time from a version's commit until it can be the oldest one.
+  int64_t get_rollout_us() const;
 
   const std::vector<VersionPointer>& get_versions() const { return versions_; }
   int64_t get_deactivation_us() const { return deactivation_us_; }
@@ -53,7 +56,8 @@ class Rollout {
  private:
   struct Progress {
     int64_t send_us = 0;
-    std::optional<int64_t> held_us;  // Since when every router has been known to hold it.
+    std::optional<int64_t> held_us;   // Since when every router has been known to hold it.
+    std::vector<uint32_t> table_ids;  // By RouterId. Equal in active versions with equal tables.
   };
   struct Delivery {
     std::optional<int64_t> last_send_us;
@@ -67,15 +71,18 @@ class Rollout {
   bool holds_version(RouterId router, const Version& version) const;
   int64_t get_effective_cutover_us(size_t index) const;
   void restart_deliveries();
+  int64_t compute_delivery_us() const;
 
   const ControllerConfig& config_;
   const RouterTracker& routers_;
   Transport& transport_;
+  int64_t start_us_;
   std::vector<VersionPointer> versions_;
   int64_t deactivation_us_ = 0;  // Of the last deactivation; 0 before the first one of this term.
   std::map<uint32_t, Progress> progress_;
   std::vector<Delivery> deliveries_;  // Indexed by RouterId.
   std::deque<int64_t> delay_samples_us_;
+  mutable std::optional<int64_t> delivery_us_;  // Caches the quantile of delay_samples_us_.
 };
 
 }  // namespace flowstitch::controller

@@ -28,7 +28,6 @@ bool RouterTracker::add_report(int64_t now_us, RouterId router, const pb::Router
   }
   state.has_reported = true;
   state.last_report_us = now_us;
-  state.answers_clock_probes = report.has_clock_reading();
   state.incarnation = report.incarnation();
   state.sequence = report.sequence();
   state.oldest_version = report.oldest_version();
@@ -36,8 +35,7 @@ bool RouterTracker::add_report(int64_t now_us, RouterId router, const pb::Router
   state.newest_cutover_us = report.newest_cutover_us();
   state.key_checks.clear();
   for (int index = 0; index < report.hash_key_ids_size(); ++index) {
-    state.key_checks[report.hash_key_ids(index)] =
-        index < report.hash_key_checks_size() ? report.hash_key_checks(index) : 0;
+    state.key_checks[report.hash_key_ids(index)] = report.hash_key_checks(index);
   }
   state.hash_keys = report.hash_keys();
   if (report.has_load()) {
@@ -47,6 +45,11 @@ bool RouterTracker::add_report(int64_t now_us, RouterId router, const pb::Router
     state.retained_share = report.load().retained_share();
   }
   return true;
+}
+
+size_t RouterTracker::count_routers_with_version(uint32_t version) const {
+  return std::ranges::count_if(
+      states_, [&](const RouterState& state) { return state.newest_version >= version; });
 }
 
 bool RouterTracker::confirms_clock(int64_t now_us) const {

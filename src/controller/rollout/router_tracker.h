@@ -13,7 +13,6 @@ struct RouterState {
   bool has_reported = false;
   int64_t last_report_us = 0;
   int64_t clock_offset_us = 0;  // See pb::RouterStatus.
-  bool answers_clock_probes = false;
   uint64_t incarnation = 0;
   uint64_t sequence = 0;
   // Election::get_started_check() at the incarnation's first report.
@@ -21,7 +20,7 @@ struct RouterState {
   uint32_t oldest_version = 0;
   uint32_t newest_version = 0;
   int64_t newest_cutover_us = 0;
-  std::map<uint32_t, uint32_t> key_checks;  // By the ids in its hash.keys; 0 if unknown.
+  std::map<uint32_t, uint32_t> key_checks;  // By the ids in its hash.keys.
   pb::HashKeySchedule hash_keys;
   uint32_t record_count = 0;
   uint32_t record_budget = 0;
@@ -39,6 +38,11 @@ class RouterTracker {
 
   const RouterState& get_state(RouterId router) const { return states_[router]; }
   bool is_reporting(int64_t now_us, RouterId router) const;
+  // Within this time, every running router reports to a controller that has become reachable.
+  int64_t get_reconnect_timeout_us() const { return 2 * report_timeout_us_; }
+
+  // Counts those whose newest version is `version` or a later one.
+  size_t count_routers_with_version(uint32_t version) const;
 
   // True if the clock of every reporting router is within an epoch of this controller's.
   bool confirms_clock(int64_t now_us) const;

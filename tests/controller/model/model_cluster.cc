@@ -23,6 +23,8 @@ class ModelCluster::Node : public Transport, public TaskExecutor, public EtcdCli
     std::uniform_int_distribution delay_us(cluster_.options_.min_delivery_us,
                                            cluster_.options_.max_delivery_us);
     const bool is_delayed = id_.role == Role::kController && destination.role == Role::kRouter;
+    // Model routers have no clock.
+    if (is_delayed && parse_proto<pb::Assignment>(message.header.view()).has_clock_probe()) return;
     int64_t& arrival_us = last_arrivals_us_[destination];
     arrival_us = std::max(arrival_us, cluster_.now_us_ + 1);
     std::string& last_header = last_headers_[destination];
@@ -39,19 +41,24 @@ class ModelCluster::Node : public Transport, public TaskExecutor, public EtcdCli
 
   void submit_task(std::function<void()> task,
                    std::function<void(int64_t)> handle_completion) override {
-    cluster_.events_.emplace(cluster_.now_us_ + 1, [this, task, handle_completion] {
+    cluster_.events_.emplace(cluster_.now_us_ + 1, [this, task, handle_completion,
+                                                    generation = generation_] {
+      if (generation != generation_) return;
       const auto read_time_us = [this] {
         return cluster_.options_.uses_real_time ? read_clock_us(CLOCK_MONOTONIC) : 0;
       };
       const int64_t start_us = read_time_us();
       task();
       cluster_.events_.emplace(
-          cluster_.now_us_ + read_time_us() - start_us, [this, handle_completion] {
+          cluster_.now_us_ + read_time_us() - start_us, [this, handle_completion, generation] {
+            if (generation != generation_) return;
             handle_completion(cluster_.now_us_ +
                               (id_.role == Role::kController ? cluster_.controller_offset_us_ : 0));
           });
     });
   }
+
+  void cancel_tasks() { ++generation_; }
 
   EtcdResult run_transaction(const EtcdTransaction& transaction) override {
     return get_etcd().run_transaction(transaction);
@@ -59,6 +66,9 @@ class ModelCluster::Node : public Transport, public TaskExecutor, public EtcdCli
   int64_t grant_lease(int64_t ttl_seconds) override { return get_etcd().grant_lease(ttl_seconds); }
   void renew_lease(int64_t lease) override { get_etcd().renew_lease(lease); }
   void revoke_lease(int64_t lease) override { get_etcd().revoke_lease(lease); }
+  std::optional<EtcdLeaseTime> read_lease_time(int64_t lease) override {
+    return get_etcd().read_lease_time(lease);
+  }
 
  private:
   EtcdClient& get_etcd() {
@@ -68,6 +78,7 @@ class ModelCluster::Node : public Transport, public TaskExecutor, public EtcdCli
 
   ModelCluster& cluster_;
   NodeId id_;
+  uint64_t generation_ = 0;
   std::map<NodeId, int64_t> last_arrivals_us_;
   std::map<NodeId, std::string> last_headers_;
 };
@@ -80,18 +91,16 @@ ModelCluster::ModelCluster(const ControllerConfig& config, std::vector<Demand> d
       now_us_(get_traffic_start_us(config.timing) - config.timing.epoch_us),
       etcd_([this] { return now_us_; }),
       demands_(std::move(demands)) {
-  Node& service_node = get_node(kServiceNode);
-  service_ = std::make_unique<collector::VersionService>(config.timing, service_node, store_,
-                                                         service_node);
-  DeadlineFactory start_deadline;
-  if (options.uses_real_time) {
-    start_deadline = std::bind_front(make_deadline_check, CLOCK_MONOTONIC);
+  for (NodeId id{Role::kCollector, 0}; id.index < config.shards.get_shard_count() * kReplicaCount;
+       ++id.index) {
+    Node& node = get_node(id);
+    services_.push_back(std::make_unique<collector::VersionService>(
+        config.timing, node, get_store(id.index / kReplicaCount), node));
+    services_.back()->set_shards(id.index, config.shards);
   }
   restart_feed(1);
-  for (config_.index = 0; config_.index < options.controller_count; ++config_.index) {
-    Node& node = get_node({Role::kController, config_.index});
-    controllers_.push_back(std::make_unique<Controller>(
-        config_, ControllerEnvironment{node, node, node, node, node, start_deadline}));
+  for (uint16_t index = 0; index < options.controller_count; ++index) {
+    controllers_.push_back(make_controller(index));
   }
   for (RouterId router = 0; router < config.get_router_count(); ++router) {
     routers_.emplace_back(config.timing, router, config.record_budgets[router], now_us_);
@@ -101,6 +110,31 @@ ModelCluster::ModelCluster(const ControllerConfig& config, std::vector<Demand> d
 }
 
 ModelCluster::~ModelCluster() = default;
+
+std::unique_ptr<Controller> ModelCluster::make_controller(uint16_t index) {
+  DeadlineFactory start_deadline;
+  if (options_.uses_real_time)
+    start_deadline = std::bind_front(make_deadline_check, CLOCK_MONOTONIC);
+  ControllerConfig config = config_;
+  config.index = index;
+  config.incarnation = now_us_;
+  Node& node = get_node({Role::kController, index});
+  return std::make_unique<Controller>(
+      config, ControllerEnvironment{node, {node, node}, {node, node}, node, node, start_deadline});
+}
+
+void ModelCluster::restart_controller(uint16_t index) {
+  get_node({Role::kController, index}).cancel_tasks();
+  controllers_[index] = make_controller(index);
+}
+
+void ModelCluster::set_shard_quorum(uint16_t shard, bool has_quorum) {
+  for (uint16_t replica = 1; replica < kReplicaCount; ++replica) {
+    set_partitioned({Role::kCollector, static_cast<uint16_t>(shard * kReplicaCount + replica)},
+                    !has_quorum);
+  }
+  get_store(shard).set_first_shared_epoch(has_quorum ? kFirstTimedEpoch : UINT64_MAX);
+}
 
 int64_t ModelCluster::get_traffic_start_us(const Timing& timing) {
   return timing.get_start_us(2 * kFirstTimedEpoch + 1);
@@ -124,7 +158,7 @@ int64_t ModelCluster::run_step() {
     advance_routers();
     send_feed_update();
   }
-  service_->handle_tick(now_us_);
+  for (const auto& service : services_) service->handle_tick(now_us_);
   for (const auto& controller : controllers_) {
     controller->handle_tick(now_us_ + controller_offset_us_);
   }
@@ -183,14 +217,16 @@ void ModelCluster::deliver_message(NodeId source, NodeId destination, const Mess
     }
   } else if (message.channel == Channel::kUpload) {
     store_upload(source, destination, message);
-  } else if (destination == kServiceNode) {
-    service_->handle_message(now_us_, source, message);
+  } else {
+    services_.at(destination.index)->handle_message(now_us_, source, message);
   }
 }
 
 void ModelCluster::store_upload(NodeId source, NodeId collector, const Message& message) {
   const auto upload = parse_proto<pb::Upload>(message.header.view());
-  if (!upload.is_probe()) store_.write_quorum({decode_object_id(upload.id()), message.payload});
+  MemoryObjectStore& store = get_store(collector.index / kReplicaCount);
+  if (store.get_first_shared_epoch() == UINT64_MAX) return;  // See set_shard_quorum().
+  if (!upload.is_probe()) store.write_quorum({decode_object_id(upload.id()), message.payload});
   pb::UploadReply reply;
   reply.set_id(upload.id());
   reply.set_status(upload.is_probe() ? pb::UploadReply::MISSING : pb::UploadReply::DURABLE);
@@ -254,7 +290,7 @@ NodeId ModelCluster::get_leader() const {
 }
 
 std::vector<pb::VersionInfo> ModelCluster::list_versions() const {
-  return service_->list_versions(kFirstTimedEpoch, get_epoch());
+  return services_[0]->list_versions(kFirstTimedEpoch, get_epoch());
 }
 
 double ModelCluster::compute_coverage(const std::vector<RouterId>& path) const {

@@ -1,4 +1,5 @@
-// Three production controllers and a version service in simulated time, with model routers.
+// Three production controllers and the collectors' version services in simulated time, with model
+// routers.
 #pragma once
 
 #include <functional>
@@ -54,15 +55,18 @@ class ModelCluster {
   void set_controller_clock_offset(int64_t offset_us) { controller_offset_us_ = offset_us; }
   void set_surge(std::vector<Demand> added_demands);
   void set_partitioned(NodeId node, bool is_partitioned);
+  // Partitions two of its replicas, and makes its quorum reads fail.
+  void set_shard_quorum(uint16_t shard, bool has_quorum);
+  void restart_controller(uint16_t index);
   void restart_router(RouterId router);
   void deliver_message(NodeId source, NodeId destination, const Message& message);
 
   ModelRouter& get_router(RouterId router) { return routers_[router]; }
   EtcdClient& get_etcd() { return etcd_; }
-  MemoryObjectStore& get_store() { return store_; }
+  MemoryObjectStore& get_store(uint16_t shard = 0) { return stores_[shard]; }
   int64_t get_time_us() const { return now_us_; }
   Epoch get_epoch() const { return config_.timing.get_epoch(now_us_); }
-  pb::ControllerStatus get_status() const { return service_->get_leader_status()->status; }
+  pb::ControllerStatus get_status() const { return services_[0]->get_leader_status()->status; }
   double sum_shed_counts() const;
   NodeId get_leader() const;
   std::vector<pb::VersionInfo> list_versions() const;
@@ -78,6 +82,7 @@ class ModelCluster {
   void send_feed_update();
   void advance_routers();
   void update_loads();
+  std::unique_ptr<Controller> make_controller(uint16_t index);
   Node& get_node(NodeId id);
 
   ControllerConfig config_;
@@ -89,8 +94,8 @@ class ModelCluster {
   std::set<NodeId> partitioned_nodes_;
   std::map<NodeId, std::unique_ptr<Node>> nodes_;
   MemoryEtcd etcd_;
-  MemoryObjectStore store_;
-  std::unique_ptr<collector::VersionService> service_;
+  std::map<uint16_t, MemoryObjectStore> stores_;                      // By shard.
+  std::vector<std::unique_ptr<collector::VersionService>> services_;  // By collector.
   std::vector<std::unique_ptr<Controller>> controllers_;
   std::vector<ModelRouter> routers_;
 

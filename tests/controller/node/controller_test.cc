@@ -4,6 +4,7 @@
 #include "common/base/hash_ranges.h"
 #include "common/base/log.h"
 #include "common/protocol/fence.h"
+#include "controller/rollout/version_limits.h"
 #include "tests/controller/model/model_cluster.h"
 
 namespace flowstitch::controller {
@@ -480,17 +481,6 @@ TEST_F(ControllerTest, RangesStayWithTheOtherRoutersIfAReturnIsSavedInAFencedEpo
   EXPECT_FALSE(has_fenced_version());
 }
 
-TEST_F(ControllerTest, RouterReturnsOnlyAfterTheFencesOfAnEarlierRelease) {
-  fence_core();
-  const Epoch last_epoch = cluster_->get_epoch() + 2;
-  for (const Epoch epoch : {last_epoch - 1, last_epoch}) {
-    cluster_->get_store().write_quorum({{epoch, ObjectKind::kFence, 0, 1, kCore}});
-  }
-  cluster_->set_partitioned(kCoreNode, false);
-  run_without_gaps(4.5);
-  EXPECT_GE(find_version("return").value().cutover_us(), Timing().get_end_us(last_epoch));
-}
-
 TEST_F(ControllerTest, DoesNotFenceRouterWhoseManifestsArrive) {
   cluster_->set_partitioned(kCoreNode, true);
   for (int index = 0; index < 8; ++index) {
@@ -590,6 +580,167 @@ TEST_F(ControllerTest, SteadyOverloadReachesTheOfflinePlanAndMovesOnlyAtBoundari
   const pb::PlanAlternatives alternatives = cluster_->get_status().alternatives();
   EXPECT_NEAR(alternatives.total_coverage(), offline.total_coverage, 0.02);
   EXPECT_GE(alternatives.total_coverage_with_cap_0(), alternatives.total_coverage());
+}
+
+TEST_F(ControllerTest, TakesOverAndAnswersLinkEventBeforeTheLeaseExpires) {
+  const int64_t loss_us = cluster_->get_time_us();
+  cluster_->set_partitioned(cluster_->get_leader(), true);
+  cluster_->set_topology(make_config().topology);
+  run_without_gaps(0.2);
+  EXPECT_LT(find_version("topology").value().send_us(),
+            loss_us + make_config().get_lease_seconds() * kSecondUs);
+}
+
+TEST_F(ControllerTest, RestartedControllersContinueTheRepairWhileRoutersReconnect) {
+  start_surge();
+  while (!find_version("load")) cluster_->run_step();
+  cluster_->run_epochs(0.01);
+  for (uint16_t index = 0; index < 3; ++index) cluster_->restart_controller(index);
+  for (RouterId router = 0; router < kRouterCount; router += 2) {
+    cluster_->set_partitioned({Role::kRouter, router}, true);
+  }
+  cluster_->run_epochs(0.07);
+  for (RouterId router = 0; router < kRouterCount; ++router) {
+    cluster_->set_partitioned({Role::kRouter, router}, false);
+  }
+  run_without_gaps(1);
+  EXPECT_FALSE(find_version("restore"));
+  EXPECT_EQ(cluster_->sum_shed_counts(), 0);
+}
+
+// Each event takes a version that keeps the ranges, and waits behind the drain's version.
+TEST_F(ControllerTest, AnswersSurgeAtOnceBesideAFlappingLink) {
+  std::vector<int64_t> event_times_us;
+  const auto flap_link = [&](int event_count) {
+    for (int index = 0; index < event_count; ++index) {
+      event_times_us.push_back(cluster_->get_time_us());
+      cluster_->set_topology(make_config().topology);
+      run_without_gaps(0.25 / 60);
+    }
+  };
+  request_drain(cluster_->get_etcd(), kRouterCount - 1, /*is_drained=*/true);
+  flap_link(12);
+  const int64_t surge_us = cluster_->get_time_us();
+  start_surge();
+  flap_link(80);
+  cluster_->run_epochs(0.1);
+  EXPECT_LT(find_version("load").value().send_us(), surge_us + 3 * kSecondUs);
+  size_t event_count = 0;
+  for (const pb::VersionInfo& version : cluster_->list_versions()) {
+    for (; event_count < version.link_event_count(); ++event_count) {
+      EXPECT_LT(version.send_us(), event_times_us[event_count] + 2 * kSecondUs) << event_count;
+    }
+  }
+  EXPECT_EQ(event_count, event_times_us.size());
+}
+
+// One router after another fails before it has acknowledged the version that moves its ranges.
+TEST_F(ControllerTest, ActiveVersionsStayWithinTheLimitWhileRolloutsAreBlocked) {
+  ControllerConfig config = make_config();
+  config.fence_after_epochs = 0;
+  cluster_ = std::make_unique<ModelCluster>(
+      config, config.demands,
+      ModelOptions{.min_delivery_us = 20 * kSecondUs, .max_delivery_us = 25 * kSecondUs});
+  size_t max_active_count = 0;
+  for (int second = 0; second < 120; ++second) {
+    request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/second % 2 == 0);
+    const auto router = static_cast<RouterId>(kCoreCount + second / 5 % 8);
+    cluster_->set_partitioned({Role::kRouter, router}, second % 5 != 4);
+    for (int index = 0; index < 4; ++index) {
+      cluster_->set_topology(config.topology);
+      run_without_gaps(0.25 / 60);
+      max_active_count =
+          std::max(max_active_count, read_active_versions(cluster_->get_etcd()).size());
+    }
+  }
+  EXPECT_GT(max_active_count, kVersionQuota);
+  EXPECT_LE(max_active_count, kMaxActiveVersionCount);
+  EXPECT_TRUE(
+      std::ranges::any_of(cluster_->list_versions(), &pb::VersionInfo::only_removes_ranges));
+  run_without_gaps(1.5);
+  EXPECT_EQ(cluster_->get_status().versions_size(), 1);
+}
+
+class TwoShardControllerTest : public ControllerTest {
+ protected:
+  void SetUp() override {
+    ControllerConfig config = make_config();
+    config.shards = ShardLayout(2);
+    start_cluster(config);
+  }
+
+  // The numbers that the shard has saved, each with all of its contents.
+  std::map<uint32_t, std::set<std::string>> list_contents(uint16_t shard) const {
+    std::map<uint32_t, std::set<std::string>> contents;
+    for (const auto& snapshot : cluster_->get_store(shard).select_epochs(0, UINT64_MAX)) {
+      for (const StoredObject& object : snapshot->objects) {
+        if (object.id.kind != ObjectKind::kVersion) continue;
+        contents[object.id.sequence].emplace(object.content.view());
+      }
+    }
+    return contents;
+  }
+};
+
+TEST_F(TwoShardControllerTest, ShardWithoutAQuorumDelaysNoRepairAndCatchesUp) {
+  cluster_->set_shard_quorum(1, false);
+  const int64_t surge_us = cluster_->get_time_us();
+  start_surge();
+  run_without_gaps(4);
+  EXPECT_LT(find_version("load").value().send_us(), surge_us + 3 * kSecondUs);
+  EXPECT_EQ(cluster_->sum_shed_counts(), 0);
+  EXPECT_EQ(list_contents(1).size(), 1);
+  cluster_->set_shard_quorum(1, true);
+  cluster_->run_epochs(0.1);
+  EXPECT_EQ(list_contents(1), list_contents(0));
+}
+
+TEST_F(TwoShardControllerTest, FenceWaitsForEveryShardAndBlocksNoRepair) {
+  cluster_->set_shard_quorum(1, false);
+  cluster_->set_partitioned(kCoreNode, true);
+  cluster_->run_epochs(6);
+  start_surge();
+  cluster_->run_epochs(0.1);
+  EXPECT_NE(find_version("load").value().send_us(), 0);
+  EXPECT_FALSE(find_version("fence"));
+  cluster_->set_surge({});
+  cluster_->set_shard_quorum(1, true);
+  cluster_->run_epochs(3);
+  EXPECT_TRUE(are_batches_refused(cluster_->get_epoch() - 1));
+}
+
+TEST_F(TwoShardControllerTest, ReturningShardConfirmsOnlyTheCurrentVersionWithoutALeader) {
+  cluster_->set_shard_quorum(0, false);
+  request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
+  run_without_gaps(0.5);
+  ASSERT_EQ(cluster_->get_router(kCore).get_oldest_version(), 2);
+  partition_role(Role::kController, true);
+  cluster_->set_shard_quorum(1, false);
+  cluster_->set_shard_quorum(0, true);
+  cluster_->restart_router(kCore);
+  cluster_->run_epochs(1);
+  EXPECT_EQ(cluster_->get_router(kCore).get_newest_version(), 0);
+  cluster_->set_shard_quorum(1, true);
+  cluster_->run_epochs(0.1);
+  EXPECT_EQ(cluster_->get_router(kCore).get_newest_version(), 2);
+}
+
+// Only shard 1 has version 2, no router has received it, and etcd returns to the time before it.
+TEST_F(TwoShardControllerTest, NoNumberHasTwoContentsAfterARestoreBesideASilentShard) {
+  EtcdClient& etcd = cluster_->get_etcd();
+  cluster_->set_shard_quorum(0, false);
+  cluster_->set_topology(make_config().topology);
+  while (!list_contents(1).contains(2)) cluster_->run_step();
+  for (uint16_t index = 0; index < 3; ++index) cluster_->restart_controller(index);
+  etcd.run_transaction({.deletions = {make_prefix_range("/flowstitch/v1/versions/0000000002")}});
+  cluster_->set_shard_quorum(1, false);
+  cluster_->set_shard_quorum(0, true);
+  request_drain(etcd, kCore, /*is_drained=*/true);
+  run_without_gaps(1);
+  EXPECT_FALSE(cluster_->get_router(kCore).has_ranges());
+  cluster_->set_shard_quorum(1, true);
+  cluster_->run_epochs(1);
+  for (const auto& [number, contents] : list_contents(1)) EXPECT_EQ(contents.size(), 1) << number;
 }
 
 TEST_F(ControllerTest, SendsNoVersionBeforeCollectorsSaveIt) {

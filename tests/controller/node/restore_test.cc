@@ -93,14 +93,19 @@ TEST_F(ControllerRestoreTest, AddedShardDoesNotRestartThePlan) {
   const size_t version_count = cluster_.list_versions().size();
   etcd_backup_.clear();
   restore_etcd();
-  cluster_.set_partitioned({Role::kCollector, 0}, true);
+  const auto partition_first_shard = [&](bool is_partitioned) {
+    for (uint16_t index = 0; index < kReplicaCount; ++index) {
+      cluster_.set_partitioned({Role::kCollector, index}, is_partitioned);
+    }
+  };
+  partition_first_shard(true);
   cluster_.run_epochs(0.5, [&] {
     for (uint16_t index = 0; index < 3; ++index) {
       cluster_.deliver_message({Role::kCollector, kReplicaCount}, {Role::kController, index},
                                make_message(Channel::kStatus, pb::StoreSummary()));
     }
   });
-  cluster_.set_partitioned({Role::kCollector, 0}, false);
+  partition_first_shard(false);
   expect_one_version_with_key_3();
   EXPECT_EQ(cluster_.list_versions().size(), version_count);
 }

@@ -28,7 +28,7 @@ class ClockCheckerTest : public testing::Test, public Transport {
   void send_message(NodeId destination, Message message) override {
     const RouterId router = destination.index;
     const TestRouter& state = routers_[router];
-    ASSERT_TRUE(state.answers_probes);
+    if (!state.answers_probes) return;
     const pb::ClockProbe probe = parse_proto<pb::Assignment>(message.header.view()).clock_probe();
     if (probe.measured_error_us() != 0) errors_us_[router] = probe.measured_error_us();
     pb::ClockReading reading;
@@ -54,7 +54,6 @@ class ClockCheckerTest : public testing::Test, public Transport {
         pb::RouterReport report;
         report.set_incarnation(routers_[router].incarnation);
         report.set_sequence(now_us_);
-        if (routers_[router].answers_probes) report.mutable_clock_reading();
         tracker_->add_report(now_us_ + leader_offset_us_, router, report, 0);
       }
       checker_->handle_tick(now_us_ + leader_offset_us_);

@@ -33,6 +33,11 @@ class FailingEtcd : public MemoryEtcd {
   int remaining_count = INT_MAX;
 };
 
+std::optional<Term> start_term(ControlStore& store) {
+  const std::optional<TermId> id = store.run_campaign().term;
+  return id ? store.open_term(*id) : std::nullopt;
+}
+
 class ControlStoreTest : public testing::Test {
  protected:
   int64_t now_us_ = 0;
@@ -42,32 +47,52 @@ class ControlStoreTest : public testing::Test {
 };
 
 TEST_F(ControlStoreTest, RenewedTermExcludesOtherControllers) {
-  ASSERT_TRUE(first_.run_campaign());
+  ASSERT_TRUE(start_term(first_));
   for (; now_us_ < 10 * kSecondUs; now_us_ += kSecondUs) {
     EXPECT_TRUE(first_.confirm_term());
-    EXPECT_FALSE(second_.run_campaign());
+    EXPECT_FALSE(start_term(second_));
   }
   first_.end_term();
-  EXPECT_TRUE(second_.run_campaign());
+  EXPECT_TRUE(start_term(second_));
+}
+
+TEST_F(ControlStoreTest, FollowerRevokesOnlyALeaseWithoutARenewalInTheLastSecond) {
+  ASSERT_TRUE(start_term(first_));
+  now_us_ += kSecondUs - 1;
+  EXPECT_TRUE(second_.run_campaign(/*may_revoke=*/true).has_seen_renewal);
+  now_us_ += 1;
+  EXPECT_FALSE(second_.run_campaign(/*may_revoke=*/false).term);
+  EXPECT_TRUE(second_.run_campaign(/*may_revoke=*/true).term);
+  EXPECT_FALSE(first_.commit_version(*make_version(1)));
+}
+
+TEST_F(ControlStoreTest, NextCampaignDisablesTheSessionThatWritesForTheTerm) {
+  ControlStore writer(etcd_, 0, kLeaseSeconds);
+  const TermId id = first_.run_campaign().term.value();
+  ASSERT_TRUE(writer.open_term(id));
+  ASSERT_TRUE(writer.commit_version(*make_version(1)));
+  ASSERT_TRUE(first_.run_campaign().term);
+  EXPECT_FALSE(writer.commit_version(*make_version(2)));
+  EXPECT_FALSE(writer.open_term(id));
 }
 
 TEST_F(ControlStoreTest, TermEndsWhenEtcdLosesItsDataAndRepeatsTheRevision) {
-  const uint64_t number = first_.run_campaign().value().number;
+  const uint64_t number = start_term(first_).value().number;
   etcd_.erase_data();
-  ASSERT_EQ(second_.run_campaign().value().number, number);
+  ASSERT_EQ(start_term(second_).value().number, number);
   EXPECT_FALSE(first_.confirm_term());
   EXPECT_FALSE(first_.commit_version(*make_version(1)));
   EXPECT_TRUE(second_.confirm_term());
 }
 
 TEST_F(ControlStoreTest, DeposedLeaderCommitsNothing) {
-  const Term first_term = first_.run_campaign().value();
+  const Term first_term = start_term(first_).value();
   ASSERT_TRUE(first_.commit_version(*make_version(1)));
   ASSERT_TRUE(first_.commit_version(*make_version(2)));
   now_us_ += kLeaseSeconds * kSecondUs;
   EXPECT_FALSE(first_.commit_version(*make_version(3)));
 
-  const Term second_term = second_.run_campaign().value();
+  const Term second_term = start_term(second_).value();
   EXPECT_GT(second_term.number, first_term.number);
   EXPECT_FALSE(first_.confirm_term());
   EXPECT_FALSE(first_.commit_version(*make_version(3)));
@@ -80,11 +105,11 @@ TEST_F(ControlStoreTest, NextTermInheritsActiveVersionsAndRequests) {
   request_drain(etcd_, 70, true);
   request_drain(etcd_, 7, false);
   request_hash_key(etcd_, 3);
-  ASSERT_TRUE(first_.run_campaign());
+  ASSERT_TRUE(start_term(first_));
   for (uint32_t number = 9; number <= 11; ++number) first_.commit_version(*make_version(number));
   first_.deactivate_versions_before(10);
 
-  const Term term = first_.run_campaign().value();
+  const Term term = start_term(first_).value();
   ASSERT_EQ(term.versions.size(), 2);
   EXPECT_EQ(term.versions[0]->get_number(), 10);
   EXPECT_EQ(term.requests.drained_routers, std::set<RouterId>{70});
@@ -92,11 +117,11 @@ TEST_F(ControlStoreTest, NextTermInheritsActiveVersionsAndRequests) {
 }
 
 TEST_F(ControlStoreTest, LargeVersionIsCommittedWholeOrNotAtAll) {
-  ASSERT_TRUE(first_.run_campaign());
+  ASSERT_TRUE(start_term(first_));
   etcd_.remaining_count = 3;
   EXPECT_THROW(first_.commit_version(*make_version(1, 4'000'000)), UnavailableError);
   etcd_.remaining_count = INT_MAX;
-  EXPECT_TRUE(first_.run_campaign().value().versions.empty());
+  EXPECT_TRUE(start_term(first_).value().versions.empty());
 
   const VersionPointer version = make_version(1, 2'000'000);
   ASSERT_TRUE(first_.commit_version(*version));
@@ -104,12 +129,12 @@ TEST_F(ControlStoreTest, LargeVersionIsCommittedWholeOrNotAtAll) {
 }
 
 TEST_F(ControlStoreTest, NoCommitFollowsOneWithAnUnknownOutcome) {
-  ASSERT_TRUE(first_.run_campaign());
+  ASSERT_TRUE(start_term(first_));
   etcd_.remaining_count = 0;
   EXPECT_THROW(first_.commit_version(*make_version(1)), UnavailableError);
   etcd_.remaining_count = INT_MAX;
   EXPECT_FALSE(first_.commit_version(*make_version(2)));
-  EXPECT_TRUE(first_.run_campaign().value().versions.empty());
+  EXPECT_TRUE(start_term(first_).value().versions.empty());
 }
 
 }  // namespace
