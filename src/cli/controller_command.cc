@@ -1,10 +1,14 @@
 #include "cli/node_options.h"
+#include "common/base/parallel.h"
 #include "controller/node/controller_node.h"
 
 namespace flowstitch {
 
 void add_role_options(CLI::App& command, controller::ControllerNodeOptions& options) {
   controller::ControllerConfig& config = options.config;
+  config.planner.thread_count = static_cast<int>(get_usable_core_count(/*limit=*/8));
+  // A version is one encrypted message per router, and after a start each router needs a handshake.
+  options.node.runtime.connection_thread_count = get_usable_core_count(/*limit=*/8) / 4;
   add_node_options(command, options.node);
   command
       .add_option("--index", config.index, "Position in the deployment's controller list, from 0")
@@ -22,9 +26,8 @@ void add_role_options(CLI::App& command, controller::ControllerNodeOptions& opti
                    "Fill gaps from idle tables at the cost of duplicate raw records");
   command
       .add_option("--planner-threads", config.planner.thread_count,
-                  "Threads for the linear program")
-      ->check(CLI::Range(1, 64))
-      ->capture_default_str();
+                  "Threads for each solve. Default: the cores, at most 8")
+      ->check(CLI::Range(1, 64));
   command.add_flag("--epoch-boundary-versions", config.cuts_over_at_epoch_boundaries,
                    "Start versions only on epoch boundaries; misses more flows in surges");
 }

@@ -166,26 +166,13 @@ class TableForecaster {
 
 }  // namespace
 
-std::vector<RangeChange> list_range_changes(const RangeAssignment& before,
-                                            const RangeAssignment& after) {
-  std::vector<RangeChange> changes;
-  join_by_context(
-      std::span(before), std::span(after),
-      [&](const ContextRanges& former, const ContextRanges& entry) {
-        if (former.ranges == entry.ranges) return;
-        changes.push_back({entry.context,
-                           compute_hash_share(subtract_ranges(entry.ranges, former.ranges)),
-                           compute_hash_share(subtract_ranges(former.ranges, entry.ranges))});
-      });
-  return changes;
-}
-
 RangeAssignment unite_assignments(const RangeAssignment& left, const RangeAssignment& right) {
   RangeAssignment united;
+  united.reserve(left.size());
   join_by_context(
       std::span(left), std::span(right),
       [&](const ContextRanges& first, const ContextRanges& second) {
-        united.push_back({first.context, first.ranges == second.ranges
+        united.push_back({first.context, second.ranges.empty() || first.ranges == second.ranges
                                              ? first.ranges
                                              : unite_ranges(first.ranges, second.ranges)});
       });

@@ -32,8 +32,6 @@ struct VersionMove {
   std::vector<RangeChange> changes;  // Ascending by Context::pack().
 };
 
-std::vector<RangeChange> list_range_changes(const RangeAssignment& before,
-                                            const RangeAssignment& after);
 RangeAssignment unite_assignments(const RangeAssignment& left, const RangeAssignment& right);
 
 struct ForecastInput {

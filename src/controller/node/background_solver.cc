@@ -42,6 +42,16 @@ void BackgroundSolver::start_solve(SolveRequest request) {
       });
 }
 
+void BackgroundSolver::start_budget_advice(PlanInput network, int64_t duration_us) {
+  const auto budgets = std::make_shared<std::vector<double>>();
+  executor_.submit_task(
+      [this, budgets, network = std::move(network), duration_us] {
+        *budgets =
+            Planner(options_).compute_full_coverage_budgets(network, start_deadline(duration_us));
+      },
+      [this, budgets](int64_t /*now_us*/) { needed_budgets_ = std::move(*budgets); });
+}
+
 void BackgroundSolver::start_alternatives(std::shared_ptr<const SolveRequest> request,
                                           std::shared_ptr<const Plan> plan) {
   const auto result = std::make_shared<Alternatives>();

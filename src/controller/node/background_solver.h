@@ -30,12 +30,16 @@ class BackgroundSolver {
 
   // Does nothing while an earlier solve runs.
   void start_solve(SolveRequest request);
+  // Computes the budgets for full coverage, after any running solve.
+  void start_budget_advice(PlanInput network, int64_t duration_us);
   // Makes the running solve and all later ones return at once.
   void cancel_solves() { is_cancelled_ = true; }
   // Null before the first result.
   const std::shared_ptr<const RangeAssignment>& get_result() const { return result_; }
   // Of the last request that asked for them.
   const std::optional<Alternatives>& get_alternatives() const { return alternatives_; }
+  // Of the last advice, indexed by RouterId; may be empty.
+  const std::vector<double>& get_needed_budgets() const { return needed_budgets_; }
 
  private:
   DeadlineCheck start_deadline(int64_t duration_us) const;
@@ -50,6 +54,7 @@ class BackgroundSolver {
   bool is_solving_ = false;
   std::shared_ptr<const RangeAssignment> result_;
   std::optional<Alternatives> alternatives_;
+  std::vector<double> needed_budgets_;
 };
 
 }  // namespace flowstitch::controller

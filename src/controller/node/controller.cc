@@ -139,6 +139,7 @@ void Controller::apply_topology(const pb::TopologyUpdate& update) {
   // A feed that starts with the known links needs no new version.
   if (update.event_count() == 0 && topology == routes_->topology) return;
   routes_ = std::make_shared<Routes>(Routes{std::move(topology), update});
+  has_newer_routes_ = true;
 }
 
 void Controller::start_planning(int64_t now_us) {
@@ -146,21 +147,33 @@ void Controller::start_planning(int64_t now_us) {
       leader_ ? leader_->make_proposal(now_us, routes_) : std::nullopt;
   const int64_t interval_us =
       get_report_interval_us(config_.timing) / kEvaluationsPerReportInterval;
-  const bool is_required = proposal && proposal->request.needs_version;
+  const bool is_required =
+      proposal && (proposal->request.needs_version || has_newer_routes_ || has_deferred_search_);
   if (!is_required && !has_elapsed(now_us, planning_start_us_, interval_us)) return;
 
   is_planning_ = true;
-  if (proposal) proposal->request.target = solver_.get_result();
+  has_newer_routes_ = false;
+  if (proposal) {
+    proposal->request.target = solver_.get_result();
+    proposal->request.has_newer_routes = [this] { return has_newer_routes_.load(); };
+  }
   planning_start_us_ = now_us;
   const auto result = std::make_shared<PlanResult>();
   planner_executor_.submit_task(
-      [this, routes = routes_, samples = std::exchange(samples_, {}), proposal, result] {
-        replanner_.add_observations(routes, samples);
+      [this, now_us, routes = routes_, samples = std::exchange(samples_, {}), proposal, result,
+       is_follower = !leader_] {
+        replanner_.add_observations(now_us, routes, samples);
+        if (is_follower) replanner_.maintain_model(now_us);
         if (proposal) *result = replanner_.update_plan(proposal->request);
       },
       [this, proposal, result, term = leader_ ? leader_->get_term() : 0](int64_t end_us) {
         is_planning_ = false;
         if (!proposal || !leader_ || leader_->get_term() != term) return;
+        has_deferred_search_ = result->has_deferred_search;
+        if (auto network = std::exchange(result->advice_network, {})) {
+          solver_.start_budget_advice(std::move(*network),
+                                      get_report_interval_us(config_.timing) / 2);
+        }
         if (auto solve = std::exchange(result->solve, {})) solver_.start_solve(std::move(*solve));
         const std::optional<VersionCause> cause =
             leader_->handle_plan(end_us, *proposal, std::move(*result));
@@ -170,7 +183,7 @@ void Controller::start_planning(int64_t now_us) {
 
 void Controller::send_status(int64_t now_us) {
   const uint64_t sequence = status_.sequence() + 1;
-  status_ = leader_->make_status(now_us);
+  status_ = leader_->make_status(now_us, solver_.get_needed_budgets());
   status_.set_sequence(sequence);
   status_.set_last_feed_update_us(last_feed_update_us_);
   status_.set_feed_clock_offset_us(feed_clock_offset_us_);

@@ -1,6 +1,7 @@
 // Keeps the routers' ranges matched to routes and load. See docs/controller.md.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <string>
@@ -69,6 +70,9 @@ class Controller : public StateMachine {
   int64_t feed_clock_offset_us_ = 0;
   std::vector<LoadSample> samples_;  // Not yet passed to the replanner.
   bool is_planning_ = false;
+  bool has_deferred_search_ = false;
+  // The routes have changed since the last start of planning. The planner's threads read it.
+  std::atomic<bool> has_newer_routes_ = false;
   int64_t planning_start_us_ = 0;
 
   pb::ControllerStatus status_;  // As last sent.

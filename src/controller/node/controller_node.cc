@@ -4,6 +4,7 @@
 
 #include "common/base/heap.h"
 #include "common/base/log.h"
+#include "common/base/parallel.h"
 #include "common/config/revision_marker.h"
 #include "common/formats/network_files.h"
 #include "common/net/worker_executor.h"
@@ -15,6 +16,8 @@ namespace flowstitch::controller {
 namespace {
 
 constexpr int64_t kControllerTickUs = 10 * kMillisecondUs;
+// Repairs take precedence over the plan for the next epoch. Its threads inherit the priority.
+constexpr int kSolverNiceIncrement = 10;
 // A leader applies a change after this many load reports, so that its successor knows the load.
 constexpr int64_t kLeaderDelayReportCount = 10;
 
@@ -88,6 +91,8 @@ class ControllerHost {
       WorkerExecutor write_executor(runtime_);
       WorkerExecutor planner_executor(runtime_);
       WorkerExecutor solver_executor(runtime_);
+      solver_executor.submit_task([] { lower_thread_priority(kSolverNiceIncrement); },
+                                  [](int64_t /*now_us*/) {});
       controller_.emplace(config_, ControllerEnvironment{runtime_.get_transport(),
                                                          {*etcd, lease_executor},
                                                          {*etcd, write_executor},

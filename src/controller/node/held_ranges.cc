@@ -2,8 +2,11 @@
 
 #include <algorithm>
 #include <iterator>
+#include <utility>
 
+#include "common/base/hash_ranges.h"
 #include "common/protocol/range_table.h"
+#include "controller/estimation/context_join.h"
 
 namespace flowstitch::controller {
 
@@ -17,31 +20,81 @@ pb::RangeTables encode_assignment(const RangeAssignment& assignment, RouterId ro
 }
 
 const RangeAssignment& HeldRanges::get_assignment(const VersionPointer& version) {
-  const auto [entry, is_new] = assignments_.try_emplace(version);
-  for (RouterId router = 0; is_new && router < router_count_; ++router) {
-    std::ranges::move(decode_range_table(router, version->get_table(router)),
-                      std::back_inserter(entry->second));
+  if (version == decoded_version_) return assignment_;
+  const VersionPointer former = std::exchange(decoded_version_, version);
+  RangeAssignment former_assignment = std::exchange(assignment_, {});
+  assignment_.reserve(former_assignment.size());
+  for (RouterId router = 0; router < router_count_; ++router) {
+    const pb::RangeTable& table = version->get_table(router);
+    if (former && are_range_tables_equal(former->get_table(router), table)) {
+      std::ranges::move(
+          std::ranges::equal_range(former_assignment, router, {},
+                                   [](const ContextRanges& entry) { return entry.context.router; }),
+          std::back_inserter(assignment_));
+    } else {
+      std::ranges::move(decode_range_table(router, table), std::back_inserter(assignment_));
+    }
   }
-  return entry->second;
+  return assignment_;
+}
+
+HeldRanges::Difference HeldRanges::compare_versions(const Version& before,
+                                                    const Version& after) const {
+  Difference difference;
+  for (RouterId router = 0; router < router_count_; ++router) {
+    if (are_range_tables_equal(before.get_table(router), after.get_table(router))) continue;
+    const RangeAssignment former = decode_range_table(router, before.get_table(router));
+    const RangeAssignment present = decode_range_table(router, after.get_table(router));
+    join_by_context(
+        std::span(former), std::span(present),
+        [&](const ContextRanges& first, const ContextRanges& second) {
+          if (first.ranges == second.ranges) return;
+          HashRanges lost = subtract_ranges(first.ranges, second.ranges);
+          difference.changes.push_back(
+              {first.context, compute_hash_share(subtract_ranges(second.ranges, first.ranges)),
+               compute_hash_share(lost)});
+          if (!lost.empty()) difference.lost.push_back({first.context, std::move(lost)});
+        });
+  }
+  return difference;
 }
 
 void HeldRanges::set_versions(const std::vector<VersionPointer>& versions) {
   if (versions == versions_) return;
   versions_ = versions;
-  std::erase_if(assignments_,
+  std::erase_if(differences_,
                 [&](const auto& entry) { return std::ranges::count(versions, entry.first) == 0; });
-  moves_.clear();
-  const RangeAssignment* previous = &get_assignment(versions.front());
-  moves_.push_back({.changes = list_range_changes({}, *previous)});
-  union_ = *previous;
-  for (const VersionPointer& version : std::span(versions).subspan(1)) {
-    const RangeAssignment& assignment = get_assignment(version);
-    const pb::VersionInfo& info = version->get_info();
-    moves_.push_back(
-        {info.commit_us(), info.cutover_us(), list_range_changes(*previous, assignment)});
-    if (!moves_.back().changes.empty()) union_ = unite_assignments(union_, assignment);
-    previous = &assignment;
+  moves_.assign(1, {});
+  RangeAssignment lost;
+  for (size_t index = 1; index < versions.size(); ++index) {
+    const auto [entry, is_new] = differences_.try_emplace(versions[index]);
+    if (is_new) entry->second = compare_versions(*versions[index - 1], *versions[index]);
+    if (entry->second.changes.empty()) continue;
+    const pb::VersionInfo& info = versions[index]->get_info();
+    moves_.push_back({info.commit_us(), info.cutover_us(), entry->second.changes});
+    lost = unite_assignments(lost, entry->second.lost);
   }
+  const RangeAssignment& newest = get_assignment(versions.back());
+  union_ = unite_assignments(newest, lost);
+  moves_[0].changes = list_oldest_shares(newest);
+}
+
+// Undoes the moves, which is cheaper than decoding the oldest version.
+std::vector<RangeChange> HeldRanges::list_oldest_shares(const RangeAssignment& newest) const {
+  std::vector<RangeChange> shares;
+  shares.reserve(union_.size());
+  join_by_context(std::span(union_), std::span(newest),
+                  [&](const ContextRanges& /*held*/, const ContextRanges& entry) {
+                    shares.push_back({entry.context, compute_hash_share(entry.ranges)});
+                  });
+  for (const VersionMove& move : std::span(moves_).subspan(1)) {
+    auto share = shares.begin();
+    for (const RangeChange& change : move.changes) {
+      while (share->context != change.context) ++share;
+      share->gained_share += change.lost_share - change.gained_share;
+    }
+  }
+  return shares;
 }
 
 }  // namespace flowstitch::controller

@@ -12,6 +12,7 @@ namespace flowstitch::controller {
 
 pb::RangeTables encode_assignment(const RangeAssignment& assignment, RouterId router_count);
 
+// Decodes only the tables that differ between two versions.
 class HeldRanges {
  public:
   explicit HeldRanges(RouterId router_count) : router_count_(router_count) {}
@@ -19,15 +20,25 @@ class HeldRanges {
   // `versions` is ascending and not empty. Invalidates the results of all other methods.
   void set_versions(const std::vector<VersionPointer>& versions);
 
-  // Also decodes a version that is deactivated.
+  // Also decodes a version that is deactivated. Invalidates its earlier result.
   const RangeAssignment& get_assignment(const VersionPointer& version);
   const RangeAssignment& get_union() const { return union_; }
   std::span<const VersionMove> get_moves() const { return moves_; }
 
  private:
+  struct Difference {
+    std::vector<RangeChange> changes;
+    RangeAssignment lost;
+  };
+
+  Difference compare_versions(const Version& before, const Version& after) const;
+  std::vector<RangeChange> list_oldest_shares(const RangeAssignment& newest) const;
+
   RouterId router_count_;
   std::vector<VersionPointer> versions_;
-  std::map<VersionPointer, RangeAssignment> assignments_;
+  std::map<VersionPointer, Difference> differences_;  // From the preceding version.
+  VersionPointer decoded_version_;
+  RangeAssignment assignment_;  // Of that version.
   RangeAssignment union_;
   std::vector<VersionMove> moves_;
 };

@@ -120,6 +120,7 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   // Every router holds the oldest version, so a plan that starts from it and freezes the
   // unreachable routers restores their ranges and can be deactivated without them.
   Proposal proposal{{.now_us = now_us,
+                     .term = term_,
                      .delivery_us = rollout_.get_delivery_us(),
                      .versions = versions,
                      .current = is_blocked ? versions.front() : publisher_.get_newest_version()}};
@@ -341,7 +342,11 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
       proposal.cause == VersionCause::kRestore
           ? VersionCause::kRestore
           : last_result_.move_cause.value_or(VersionCause::kImprovement);
-  const VersionCause cause = find_cause(get_newest_info(), info).value_or(other_cause);
+  VersionCause cause = find_cause(get_newest_info(), info).value_or(other_cause);
+  // The link event count shows the other cause.
+  if (cause == VersionCause::kTopology && last_result_.move_cause == VersionCause::kLoad) {
+    cause = VersionCause::kLoad;
+  }
   info.set_cause(get_cause_name(cause));
   info.set_version(choose_version_number(now_us));
   if (info.hash_keys().next_key_epoch() > config_.timing.get_epoch(now_us)) {
@@ -411,7 +416,8 @@ std::string_view Leader::get_router_state(int64_t now_us, RouterId router) const
   return rollout_.is_reachable(now_us, router) ? "active" : "unreachable";
 }
 
-pb::ControllerStatus Leader::make_status(int64_t now_us) const {
+pb::ControllerStatus Leader::make_status(int64_t now_us,
+                                         std::span<const double> needed_budgets) const {
   pb::ControllerStatus status;
   status.set_leader_term(term_);
   status.set_leader_index(config_.index);
@@ -443,7 +449,8 @@ pb::ControllerStatus Leader::make_status(int64_t now_us) const {
     entry.set_retained_share(state.retained_share);
     if (!loads.empty()) entry.set_expected_utilization(loads[router] / state.record_budget);
   }
-  add_budget_advice(last_result_.needed_budgets, status);
+  if (last_result_.evaluation.total_coverage < kFullCoverage)
+    add_budget_advice(needed_budgets, status);
   return status;
 }
 

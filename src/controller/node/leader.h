@@ -49,7 +49,7 @@ class Leader {
 
   uint64_t get_term() const { return term_; }
   bool expects_loss() const { return last_result_.evaluation.min_coverage < kFullCoverage; }
-  pb::ControllerStatus make_status(int64_t now_us) const;
+  pb::ControllerStatus make_status(int64_t now_us, std::span<const double> needed_budgets) const;
 
  private:
   void assign_router_modes(int64_t now_us, Proposal& proposal) const;

@@ -17,7 +17,10 @@ namespace flowstitch::controller {
 namespace {
 
 constexpr int64_t kInitialDeadlineUs = 10 * kSecondUs;
-constexpr int64_t kRoutineSolvesPerEpoch = 12;
+constexpr int64_t kFollowerFitsPerEpoch = 4;
+// The time limit of each stage of a search. A repair is urgent, and a later search refines it.
+constexpr int64_t kRepairStageUs = 125 * kMillisecondUs;
+constexpr int64_t kDecisionStageUs = 250 * kMillisecondUs;
 // A gain below this share of the present loss is within the noise of the estimates.
 constexpr double kMinRelativeGain = 0.01;
 // The same for a plan whose whole cost is the risk of an overflow, which noise changes far more.
@@ -34,17 +37,21 @@ constexpr double kOverloadExtraRecordCost = 0.1;
 // No move restores what the worst path has already lost in the open epoch, so a higher weight only
 // misses more flows. See journal/worst-path-first.md.
 constexpr double kOpenWorstPathWeight = 0.2;
-// Each active version that moves ranges leaves less room for an urgent one.
+// Each active version that moves ranges without a link event leaves less room for an urgent one.
 constexpr double kCostFactorPerMove = 1.5;
-// Under a lasting overload, a smaller relative change of a plan's loss is noise of the estimates.
-constexpr double kLossNoise = 0.1;
-// So is this much of a gain in the minimum coverage, unless the gain reaches the cap.
+// This much of a gain in the minimum coverage is noise, unless the gain reaches the cap.
 constexpr double kMinCoverageNoise = 0.01;
+// In the first epoch of an overload, a lossy plan for the next one must cut the loss to this share.
+constexpr double kMaxRecentLossShare = 0.5;
 // Up to this peak utilization, neither the moves nor the headroom of a plan justify keeping a gap.
 constexpr double kAmpleUtilization = 0.7;
 
-bool has_loss_changed(double former_coverage, double coverage) {
-  return std::abs(coverage - former_coverage) > kLossNoise * (1 - former_coverage) + kVersionCost;
+double count_entering_flows(std::span<const ContextLoad> loads) {
+  double flow_count = 1;
+  for (const ContextLoad& load : loads) {
+    if (load.context.previous == kNoRouter) flow_count += load.flow_count;
+  }
+  return flow_count;
 }
 
 // The share of all hops that differ between two routings of the same flows.
@@ -74,7 +81,7 @@ RangeAssignment list_all_ranges(const Topology& topology, RouterId router) {
 }
 
 // The ranges whose records the fences of `request` would refuse. If a fence lacks the former
-// ranges, as after a key rotation or from release 0.5.0, its router may record any hash.
+// ranges, as after a key rotation, its router may record any hash.
 RangeAssignment list_fenced_ranges(const PlanRequest& request, const Topology& topology) {
   RangeAssignment ranges;
   for (const auto& [router, table] : request.former_tables) {
@@ -123,10 +130,12 @@ Replanner::Replanner(const ControllerConfig& config, DeadlineFactory start_deadl
   for (const uint32_t budget : config.record_budgets) tables_.push_back({.record_budget = budget});
 }
 
-void Replanner::add_observations(const RoutesPointer& routes, std::span<const LoadSample> samples) {
+void Replanner::add_observations(int64_t now_us, const RoutesPointer& routes,
+                                 std::span<const LoadSample> samples) {
   if (!routes_) change_routes(routes);
   for (const auto& [router, incarnation, load] : samples) {
     estimator_.add_load(router, incarnation, load);
+    if (!traffic_start_us_ && !load.hops().empty()) traffic_start_us_ = now_us;
     tables_[router] = {load.time_us(), load.record_count(), load.record_budget(),
                        load.retained_share()};
   }
@@ -135,6 +144,7 @@ void Replanner::add_observations(const RoutesPointer& routes, std::span<const Lo
 
 void Replanner::change_routes(const RoutesPointer& routes) {
   const bool is_first = std::exchange(routes_, routes) == nullptr;
+  is_target_outdated_ = true;
   std::vector<ContextLoad> before;
   if (!is_first) {
     // Routes have begun to change already, so an earlier fit is better, if there is one.
@@ -178,9 +188,13 @@ DeadlineCheck Replanner::start_deadline(int64_t duration_us) const {
   return start_deadline_ ? start_deadline_(duration_us) : DeadlineCheck();
 }
 
-// A solve has two main stages. A longer one would work on loads that a new report has replaced.
-DeadlineCheck Replanner::start_stage() const {
-  return start_deadline(get_report_interval_us(config_.timing) / 2);
+// A longer search would work on loads that a new report has replaced.
+DeadlineCheck Replanner::start_stage(bool is_decision, const DeadlineCheck& is_preempted) const {
+  DeadlineCheck is_expired = start_deadline(std::min(
+      get_report_interval_us(config_.timing) / 2, is_decision ? kDecisionStageUs : kRepairStageUs));
+  if (!is_expired || !is_preempted) return is_expired;
+  return
+      [is_expired = std::move(is_expired), is_preempted] { return is_preempted() || is_expired(); };
 }
 
 PlanInput Replanner::make_network(const PlanRequest& request,
@@ -222,16 +236,44 @@ SolveRequest Replanner::make_solve_request(const PlanRequest& request, const Con
           /*compares_alternatives=*/is_last_solve};
 }
 
+void Replanner::maintain_model(int64_t now_us) {
+  if (!traffic_start_us_ ||
+      !has_elapsed(now_us, follower_fit_us_, config_.timing.epoch_us / kFollowerFitsPerEpoch))
+    return;
+  follower_fit_us_ = now_us;
+  planner_.fit_traffic(list_loads(estimator_.list_traffic()));
+  has_recent_fit_ = true;
+}
+
+// A new leader takes what the plan was chosen for from its version, and so searches no sooner than
+// its predecessor would have.
+void Replanner::adopt_plan(const PlanRequest& request, std::span<const TrafficEstimate> traffic) {
+  const PlanInput network = make_network(request, traffic);
+  const RangeAssignment& assignment = held_ranges_.get_assignment(request.current);
+  PlanAssessment plan = planner_.assess_current_plan(
+      {network, make_steady_forecast(network), assignment, assignment});
+  assessed_coverage_ = plan.evaluation.total_coverage;
+  const pb::VersionInfo& oldest = request.versions.front()->get_info();
+  if (oldest.total_coverage() >= kFullCoverage && oldest.peak_utilization() > 0) {
+    last_lossless_us_ = request.now_us;
+  }
+  plan.evaluation.min_coverage = request.current->get_info().min_coverage();
+  plan.evaluation.total_coverage = request.current->get_info().total_coverage();
+  trigger_.handle_search(plan, /*is_converged=*/true);
+}
+
 PlanResult Replanner::update_plan(const PlanRequest& request) {
   const std::vector<TrafficEstimate> traffic = estimator_.list_traffic();
   add_observed_links(traffic);
+  const bool is_new_term = std::exchange(term_, request.term) != request.term;
   if (!request.current) return plan_first_version(request, make_network(request, traffic));
 
   estimator_.set_key_rotation_epoch(request.current->get_info().hash_keys().next_key_epoch());
   held_ranges_.set_versions(request.versions);
+  if (is_new_term) adopt_plan(request, traffic);
   // A plan with fence candidates may be rejected, so it leaves the due step to the next request.
   const SolveSchedule::DueStep due =
-      request.fence_candidates.empty()
+      request.fence_candidates.empty() && knows_loads(request.now_us)
           ? schedule_.take_due_step(request.now_us, request.delivery_us)
           : SolveSchedule::DueStep();
   const bool is_decision_due = due.step == SolveSchedule::Step::kDecision;
@@ -247,13 +289,17 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
   PlanResult result = choose_plan(request, input, is_decision_due);
   if (!result.rejected_candidates.empty()) return result;
   result.is_for_boundary = is_for_boundary;
+  result.has_deferred_search = has_deferred_search_;
   if (due.duration_us > 0 && result.evaluation.min_coverage < kFullCoverage) {
     result.solve = make_solve_request(request, input, due);
-    target_routes_ = routes_;
+    is_target_outdated_ = false;
   }
   if (request.needs_version && !result.tables) set_tables(request, assignment, result);
-  if (!result.tables) update_budget_advice(request.now_us, input.network, result.evaluation);
-  result.needed_budgets = needed_budgets_;
+  if (!result.tables && result.evaluation.total_coverage < kFullCoverage &&
+      has_elapsed(request.now_us, last_advice_us_, config_.timing.epoch_us)) {
+    last_advice_us_ = request.now_us;
+    result.advice_network = std::move(input.network);
+  }
   return result;
 }
 
@@ -300,7 +346,8 @@ double Replanner::compute_version_cost(const PlanRequest& request,
                                        const PlanAssessment& current) const {
   const double cost = kVersionCost + kMinRelativeGain * current.get_flow_cost();
   const auto is_move = [](const VersionPointer& version) {
-    return version->get_info().moved_share() > 0;
+    return version->get_info().moved_share() > 0 &&
+           version->get_info().cause() != get_cause_name(VersionCause::kTopology);
   };
   const auto move_count = std::ranges::count_if(std::span(request.versions).subspan(1), is_move);
   return cost * std::pow(kCostFactorPerMove, move_count);
@@ -317,6 +364,11 @@ bool Replanner::pays_for_version(const PlanRequest& request, const ControlInput&
   }
   // Only a level plan can move enough flows within the first seconds of a surge.
   if (improvement.restores_levels && (current.has_gap || !planned.has_gap)) return true;
+  // A recent surge may well end before the boundary, and the gaps of a plan for it would remain.
+  if (is_boundary_decision && input.is_overload_recent && !planned.is_lossless() &&
+      planned.get_flow_cost() > kMaxRecentLossShare * current.get_flow_cost()) {
+    return false;
+  }
   const double min_gain = std::max(compute_version_cost(request, current),
                                    current.is_lossless() ? kMinHeadroomGain * current.cost : 0);
   const double noise_gain = std::clamp(
@@ -325,48 +377,54 @@ bool Replanner::pays_for_version(const PlanRequest& request, const ControlInput&
   return planned.cost + min_gain + noise_gain < current.cost;
 }
 
-// Only an overflow or a gap justifies a move before the boundary.
-bool Replanner::is_solve_due(const PlanRequest& request, const PlanAssessment& current) const {
-  const double version_cost = compute_version_cost(request, current);
-  if (current.cost <= version_cost || current.is_lossless()) return false;
-  // Routers report at different times, and a rate needs two reports. A plan for the loads of only
-  // some routers would have to be undone.
-  const int64_t startup_us = 2 * get_report_interval_us(config_.timing);
-  if (traffic_start_us_ && !has_elapsed(request.now_us, *traffic_start_us_, startup_us)) {
-    return false;
-  }
-  if (!is_converged_) return true;
-  // An optimal plan fills its tables, so only a change of its loss shows an event.
-  if (has_lasting_overload(request.now_us)) {
-    return has_loss_changed(solved_evaluation_.total_coverage, current.evaluation.total_coverage) ||
-           has_loss_changed(solved_evaluation_.min_coverage, current.evaluation.min_coverage);
-  }
-  return current.cost > least_cost_ + version_cost ||
-         (current.has_overflow && has_elapsed(request.now_us, last_solve_us_,
-                                              config_.timing.epoch_us / kRoutineSolvesPerEpoch));
+// Routers report at different times, and a rate needs two reports. A plan for the loads of only
+// some routers would have to be undone.
+bool Replanner::knows_loads(int64_t now_us) const {
+  return !traffic_start_us_ ||
+         has_elapsed(now_us, *traffic_start_us_, 2 * get_report_interval_us(config_.timing));
 }
 
-PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput& input,
+PlanResult Replanner::choose_plan(const PlanRequest& request, ControlInput& input,
                                   bool is_decision_due) {
+  using Change = SolveTrigger::Change;
   PlanAssessment current = planner_.assess_current_plan(input);
   update_history(request, current.evaluation);
   const bool has_new_owners = !request.may_keep_ranges || has_unplanned_links_;
   const bool needs_repair = current.needs_repair;
-  least_cost_ = std::min(least_cost_, current.cost);
-  const bool needs_search =
-      has_new_owners || is_decision_due ||
-      (needs_repair ? request.needs_boundary : is_solve_due(request, current));
+  const Change change =
+      knows_loads(request.now_us) && current.cost > compute_version_cost(request, current)
+          ? trigger_.detect_change(current, input.network.routers,
+                                   count_entering_flows(input.network.loads))
+          : Change::kNone;
+  is_target_outdated_ |= change != Change::kNone;
+  input.tries_level_plans = change == Change::kFreeSpace;
+
+  // A search that only the loads call for yields to a link event, but not twice in a row.
+  const bool is_required =
+      has_new_owners || is_decision_due || (needs_repair && request.needs_boundary);
+  const bool may_yield = !std::exchange(has_deferred_search_, false) && !is_required;
+  has_deferred_search_ =
+      change != Change::kNone && may_yield && (request.needs_version || needs_repair);
+  const bool needs_search = is_required || (change != Change::kNone && !has_deferred_search_);
   if (!needs_search && !needs_repair) return {.evaluation = std::move(current.evaluation)};
 
-  PlanImprovement improvement = needs_search
-                                    ? planner_.improve_plan(input, [this] { return start_stage(); })
-                                    : planner_.remove_overlaps(input);
+  const DeadlineCheck is_preempted =
+      may_yield && needs_search ? request.has_newer_routes : DeadlineCheck();
+  PlanImprovement improvement =
+      needs_search
+          ? planner_.improve_plan(input, [&] { return start_stage(is_decision_due, is_preempted); })
+          : planner_.remove_overlaps(input);
+  current = improvement.current;
+  has_recent_fit_ |= needs_search;
+  if (is_preempted && is_preempted()) {
+    has_deferred_search_ = true;
+    return {.evaluation = std::move(current.evaluation)};
+  }
   const bool is_accepted =
       has_new_owners || needs_repair || pays_for_version(request, input, improvement);
-  current = std::move(improvement.current);
-  const VersionCause cause = has_unplanned_links_   ? VersionCause::kTopology
-                             : current.has_overflow ? VersionCause::kLoad
-                                                    : VersionCause::kImprovement;
+  const VersionCause cause = has_unplanned_links_ || !needs_search ? VersionCause::kTopology
+                             : current.has_overflow                ? VersionCause::kLoad
+                                                                   : VersionCause::kImprovement;
   PlanResult result = is_accepted ? make_result(request, improvement.plan, cause)
                                   : PlanResult{.evaluation = current.evaluation};
   std::vector<RouterId> rejected;
@@ -375,14 +433,9 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, const ControlInput
   if (!rejected.empty()) return {.rejected_candidates = std::move(rejected)};
   if (needs_search) {
     const PlanAssessment& chosen = is_accepted ? improvement.plan.assessment : current;
-    last_solve_us_ = request.now_us;
-    least_cost_ = chosen.cost;
-    solved_evaluation_ = chosen.evaluation;
-    // One stage of a search may not suffice to adapt a target to other routes.
-    const bool is_target_outdated = is_decision_due && target_routes_ != routes_;
-    is_converged_ =
-        chosen.is_lossless() || (improvement.is_converged && !is_target_outdated) || !is_accepted;
-    has_recent_fit_ = true;
+    // One stage of a search may not suffice to adapt a target to other routes or loads.
+    const bool is_converged = improvement.is_converged && !(is_decision_due && is_target_outdated_);
+    trigger_.handle_search(chosen, chosen.is_lossless() || is_converged || !is_accepted);
   }
   has_unplanned_links_ = false;
   return result;
@@ -410,17 +463,6 @@ void Replanner::set_tables(const PlanRequest& request, const RangeAssignment& as
   *tables.mutable_routes() = routes_->update;
   result.compressed_tables = compress_tables(tables);
   result.tables = std::move(tables);
-}
-
-void Replanner::update_budget_advice(int64_t now_us, const PlanInput& network,
-                                     const PlanEvaluation& evaluation) {
-  if (evaluation.total_coverage >= kFullCoverage) {
-    needed_budgets_.clear();
-  } else if (has_elapsed(now_us, last_advice_us_, config_.timing.epoch_us)) {
-    last_advice_us_ = now_us;
-    needed_budgets_ =
-        Planner(config_.planner).compute_full_coverage_budgets(network, start_stage());
-  }
 }
 
 }  // namespace flowstitch::controller

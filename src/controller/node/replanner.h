@@ -11,6 +11,7 @@
 #include "controller/node/background_solver.h"
 #include "controller/node/held_ranges.h"
 #include "controller/node/solve_schedule.h"
+#include "controller/node/solve_trigger.h"
 #include "controller/node/version_cause.h"
 #include "controller/planner/online_planner.h"
 
@@ -32,6 +33,7 @@ using RoutesPointer = std::shared_ptr<const Routes>;
 
 struct PlanRequest {
   int64_t now_us = 0;
+  uint64_t term = 0;
   int64_t delivery_us = 0;  // How long an assignment takes to reach nearly all routers.
   std::vector<VersionPointer> versions;  // The active ones, ascending.
   VersionPointer current;                // The version to start from, if any.
@@ -42,6 +44,7 @@ struct PlanRequest {
   std::shared_ptr<const RangeAssignment> target;     // The last result of the background solver.
   std::map<RouterId, pb::RangeTable> former_tables;  // Of every router that the version fences.
   std::vector<RouterId> fence_candidates;  // Those of them that no active version fences yet.
+  DeadlineCheck has_newer_routes;          // A link event waits for the next request. May be empty.
 };
 
 struct PlanResult {
@@ -49,10 +52,11 @@ struct PlanResult {
   std::string compressed_tables;
   std::optional<VersionCause> move_cause;  // Absent if the ranges stay as they are.
   double moved_share = 0;
-  bool is_for_boundary = false;        // The ranges move at the end of the request's epoch.
-  std::optional<SolveRequest> solve;   // For the background solver.
-  PlanEvaluation evaluation;           // Of the new assignment, or else of the current one.
-  std::vector<double> needed_budgets;  // For full coverage, indexed by RouterId; may be empty.
+  bool is_for_boundary = false;              // The ranges move at the end of the request's epoch.
+  std::optional<SolveRequest> solve;         // For the background solver.
+  PlanEvaluation evaluation;                 // Of the new assignment, or else of the current one.
+  std::optional<PlanInput> advice_network;   // The background solver is to compute its budgets.
+  bool has_deferred_search = false;          // The next request should follow at once.
   std::vector<RouterId> unreplaced_routers;  // As in VersionInfo.
   // The fence candidates that the plan does not replace. If there are any, `tables` is absent.
   std::vector<RouterId> rejected_candidates;
@@ -64,9 +68,11 @@ class Replanner {
   Replanner(const ControllerConfig& config, DeadlineFactory start_deadline);
 
   // Followers call this too, so that their estimates are current when they take over.
-  void add_observations(const RoutesPointer& routes, std::span<const LoadSample> samples);
+  void add_observations(int64_t now_us, const RoutesPointer& routes,
+                        std::span<const LoadSample> samples);
 
-  // Needs an earlier call of add_observations().
+  // Both need an earlier call of add_observations(). The first is for a follower.
+  void maintain_model(int64_t now_us);
   PlanResult update_plan(const PlanRequest& request);
 
  private:
@@ -79,23 +85,21 @@ class Replanner {
   SolveRequest make_solve_request(const PlanRequest& request, const ControlInput& input,
                                   SolveSchedule::DueStep due) const;
   PlanResult plan_first_version(const PlanRequest& request, const PlanInput& network);
+  void adopt_plan(const PlanRequest& request, std::span<const TrafficEstimate> traffic);
   void update_history(const PlanRequest& request, const PlanEvaluation& evaluation);
   bool was_lossless_recently(int64_t now_us) const;
   bool has_lasting_overload(int64_t now_us) const;
   double compute_version_cost(const PlanRequest& request, const PlanAssessment& current) const;
   bool pays_for_version(const PlanRequest& request, const ControlInput& input,
                         const PlanImprovement& improvement) const;
-  bool is_solve_due(const PlanRequest& request, const PlanAssessment& current) const;
-  PlanResult choose_plan(const PlanRequest& request, const ControlInput& input,
-                         bool is_decision_due);
+  bool knows_loads(int64_t now_us) const;
+  PlanResult choose_plan(const PlanRequest& request, ControlInput& input, bool is_decision_due);
   PlanResult make_result(const PlanRequest& request, const AssessedPlan& plan,
                          VersionCause cause) const;
   void set_tables(const PlanRequest& request, const RangeAssignment& assignment,
                   PlanResult& result) const;
-  void update_budget_advice(int64_t now_us, const PlanInput& network,
-                            const PlanEvaluation& evaluation);
   DeadlineCheck start_deadline(int64_t duration_us) const;
-  DeadlineCheck start_stage() const;
+  DeadlineCheck start_stage(bool is_decision, const DeadlineCheck& is_preempted) const;
 
   const ControllerConfig& config_;
   DeadlineFactory start_deadline_;
@@ -116,14 +120,14 @@ class Replanner {
   std::optional<int64_t> traffic_start_us_;
   int64_t last_lossless_us_ = 0;
 
-  int64_t last_solve_us_ = 0;
-  double least_cost_ = 0;             // Of the current plan, since the last solve.
-  PlanEvaluation solved_evaluation_;  // Of the plan that the last search left in force.
-  bool is_converged_ = true;
-  RoutesPointer target_routes_;  // Of the last request to the background solver.
+  uint64_t term_ = 0;  // Of the last request.
+  int64_t follower_fit_us_ = 0;
+  SolveTrigger trigger_;
+  bool has_deferred_search_ = false;  // The last due search has yielded to a link event.
+  // The routes or the loads have changed since the last request to the background solver.
+  bool is_target_outdated_ = false;
 
   int64_t last_advice_us_ = 0;
-  std::vector<double> needed_budgets_;
 };
 
 }  // namespace flowstitch::controller

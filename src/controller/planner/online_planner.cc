@@ -216,7 +216,8 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
   PlanSelection selection(objective);
   const std::optional<VertexLevels> levels = infer_levels(problem);
   // Under a pattern plan, a level plan moves most flows, which pays only at an epoch boundary.
-  if (levels || input.target != nullptr || problem.total_flow_count < 1) {
+  if (levels || input.target != nullptr || input.tries_level_plans ||
+      problem.total_flow_count < 1) {
     selection.add_level_plans(levels, start_stage);
   }
   // In a surge every delay loses flows, so a level plan that helps is not held back for a search.

@@ -17,6 +17,7 @@ struct ControlInput {
   const RangeAssignment& held;      // The union of the active versions.
   bool is_overload_recent = false;  // The plan in force lost nothing less than an epoch ago.
   const RangeAssignment* target = nullptr;  // A result of Planner::solve for recent loads.
+  bool tries_level_plans = false;           // Even under a pattern plan and without a target.
 };
 
 struct AssessedPlan {

@@ -582,6 +582,22 @@ TEST_F(ControllerTest, SteadyOverloadReachesTheOfflinePlanAndMovesOnlyAtBoundari
   EXPECT_GE(alternatives.total_coverage_with_cap_0(), alternatives.total_coverage());
 }
 
+// The surge exceeds the tables on its paths, and ends after the decision for the next epoch.
+TEST_F(ControllerTest, PlanForASurgeEndsWithIt) {
+  for (const double surge_epoch_count : {0.63, 2.63}) {
+    SCOPED_TRACE(surge_epoch_count);
+    start_cluster(make_config());
+    cluster_->run_epochs(1.0 / 3);
+    cluster_->set_surge({{kSource, kTarget, 900'000}, {kSource, kTarget + 1, 900'000}});
+    cluster_->run_epochs(surge_epoch_count);
+    const bool has_gap = compute_min_coverage() < 1;
+    EXPECT_EQ(has_gap, surge_epoch_count > 1);
+    cluster_->set_surge({});
+    cluster_->run_epochs(0.25);
+    run_without_gaps(1);
+  }
+}
+
 TEST_F(ControllerTest, TakesOverAndAnswersLinkEventBeforeTheLeaseExpires) {
   const int64_t loss_us = cluster_->get_time_us();
   cluster_->set_partitioned(cluster_->get_leader(), true);

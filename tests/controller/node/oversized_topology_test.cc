@@ -23,7 +23,7 @@ TEST(OversizedTopologyTest, PlanningContinuesOnTheKnownLinks) {
   }
   config.topology = {mesh.router_names, {{0, 1}, {1, 0}}};
   Replanner replanner(config, {});
-  ASSERT_NO_THROW(replanner.add_observations(std::make_shared<const Routes>(Routes{mesh}), {}));
+  ASSERT_NO_THROW(replanner.add_observations(0, std::make_shared<const Routes>(Routes{mesh}), {}));
   const PlanRequest request{.modes = std::vector(kRouterCount, RouterMode::kActive),
                             .needs_version = true};
   EXPECT_TRUE(replanner.update_plan(request).tables.has_value());

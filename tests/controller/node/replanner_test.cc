@@ -25,7 +25,7 @@ bool is_boundary_plan_repaired(bool has_route_update) {
   Replanner replanner(
       config, [&](int64_t /*duration_us*/) { return [&] { return --remaining_check_count < 0; }; });
   const auto update_routes = [&] {
-    replanner.add_observations(std::make_shared<const Routes>(Routes{config.topology}), {});
+    replanner.add_observations(0, std::make_shared<const Routes>(Routes{config.topology}), {});
   };
   PlanRequest request{.current = encode_version({}, encode_assignment({}, router_count)),
                       .modes = std::vector(router_count, RouterMode::kActive),
@@ -60,7 +60,7 @@ bool is_lossless_plan_replaced_at_boundary(bool is_pattern_plan) {
                           .edge_routers = list_edge_routers(network.demands)};
   config.demands = network.demands;
   Replanner replanner(config, {});
-  replanner.add_observations(std::make_shared<const Routes>(Routes{config.topology}), {});
+  replanner.add_observations(0, std::make_shared<const Routes>(Routes{config.topology}), {});
   PlanRequest request{
       .now_us = compute_decision_us(config.timing, config.timing.get_start_us(10), 0),
       .modes = std::vector(router_count, RouterMode::kActive),
