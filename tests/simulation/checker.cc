@@ -4,9 +4,11 @@
 
 #include <algorithm>
 
+#include "collector/versions/shard_versions.h"
 #include "common/batch/batch_reader.h"
 #include "common/protocol/object_ids.h"
 #include "common/versions/version.h"
+#include "controller/rollout/version_limits.h"
 
 namespace flowstitch::simulation {
 namespace {
@@ -46,6 +48,24 @@ void Checker::check_assignment(const pb::Assignment& assignment) {
   if (!saved_versions_.contains(version)) {
     add_violation(Property::kSingleLeader,
                   fmt::format("version {} was sent before it was saved", version));
+  }
+  if (std::cmp_greater(assignment.versions_size(), controller::kMaxActiveVersionCount)) {
+    add_violation(Property::kSingleLeader,
+                  fmt::format("{} versions are active", assignment.versions_size()));
+  }
+  oldest_times_us_.try_emplace(assignment.versions(0).version(), scheduler_.get_time_us());
+}
+
+void Checker::check_confirmation(const pb::Assignment& assignment) {
+  increment_counter("confirmation");
+  const uint32_t version = assignment.versions().rbegin()->version();
+  // An incarnation is the router's start time, by a clock that is at most a second off.
+  const int64_t start_us = static_cast<int64_t>(assignment.router_incarnation()) - kSecondUs;
+  const auto successor = oldest_times_us_.upper_bound(version);
+  if (successor != oldest_times_us_.end() &&
+      successor->second + collector::kMaxVersionEvidenceAgeUs < start_us) {
+    add_violation(Property::kExplicitGaps,
+                  fmt::format("a collector confirms the deactivated version {}", version));
   }
 }
 

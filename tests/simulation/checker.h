@@ -25,6 +25,8 @@ class Checker {
   void observe_lost_packet(RouterId router);
 
   void check_assignment(const pb::Assignment& assignment);
+  // For an assignment that a collector sends.
+  void check_confirmation(const pb::Assignment& assignment);
   void check_report(const collector::EpochReport& report);
   void check_report_deadline(Epoch epoch);
   // `epochs` come from one read of the whole run. They add to the other shards' last ones.
@@ -64,6 +66,7 @@ class Checker {
   std::map<Epoch, SavedEpoch> saved_epochs_;
   std::map<uint32_t, pb::VersionInfo> versions_;
   std::set<uint32_t> saved_versions_;
+  std::map<uint32_t, int64_t> oldest_times_us_;  // When each version was first sent as the oldest.
   std::set<std::pair<Epoch, RouterId>> lost_packets_;
   std::set<std::pair<Epoch, RouterId>> saved_manifests_;
   std::map<Epoch, int64_t> first_report_us_;

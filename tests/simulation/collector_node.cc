@@ -174,7 +174,8 @@ void start_collector(Cluster& cluster, Process& process) {
       .add_component<collector::VersionService>(
           cluster.timing, process, process.add_component<FiberStore>(cluster, process, executor),
           executor)
-      .set_shards(host.id.index, cluster.storage.shards);
+      .set_shards(cluster.bug == InjectedBug::kLoneShards ? 0 : host.id.index,
+                  cluster.bug == InjectedBug::kLoneShards ? ShardLayout() : cluster.storage.shards);
   process.add_component<Client>(cluster, process);
   if (cluster.profile == Profile::kPipeline) start_pipeline(cluster, process, arrivals);
   process.start_ticks(60 * kMillisecondUs);

@@ -26,11 +26,37 @@ FaultInjector::FaultInjector(Cluster& cluster, int64_t period_us)
   scheduler_.schedule_event(scheduler_.draw_integer(0, period_us / 2), [this] {
     for (const auto& [id, host] : cluster_.network.hosts) backups_[id] = host.disk;
   });
+  if (cluster_.profile == Profile::kShardOutage) schedule_shard_outage(period_us);
   if (cluster_.profile != Profile::kLongOutage) return;
   const int64_t start_us = cluster_.timing.epoch_us / 2;
   scheduler_.schedule_event(start_us, [this, duration_us = period_us - start_us] {
     scheduler_.schedule_event(duration_us, partition_host(draw_host(Role::kRouter)));
   });
+}
+
+// The shard returns while no controller runs, and a router then asks for the current version.
+void FaultInjector::schedule_shard_outage(int64_t period_us) {
+  const auto schedule_fault = [&](int64_t start_us, int64_t end_us, std::function<Repair()> start) {
+    scheduler_.schedule_event(start_us,
+                              [this, start = std::move(start), duration_us = end_us - start_us] {
+                                scheduler_.schedule_event(duration_us, start());
+                              });
+  };
+  const auto schedule_stop = [&](NodeId node, int64_t start_us, int64_t end_us) {
+    schedule_fault(start_us, end_us,
+                   [this, node] { return stop_process(cluster_.network.hosts.at(node)); });
+  };
+  const int64_t step_us = period_us / 12;
+  const size_t first_index = scheduler_.draw_index(2) * kReplicaCount;
+  for (const size_t index : {first_index, first_index + 1}) {
+    schedule_stop({Role::kCollector, static_cast<uint16_t>(index)}, 2 * step_us, 9 * step_us);
+  }
+  schedule_fault(3 * step_us, scheduler_.draw_integer(4, 12) * step_us,
+                 [this] { return change_link(); });
+  for (uint16_t index = 0; index < kControllerCount; ++index) {
+    schedule_stop({Role::kController, index}, 8 * step_us, period_us);
+  }
+  schedule_stop({Role::kRouter, 0}, 8 * step_us, scheduler_.draw_integer(9, 10) * step_us);
 }
 
 void FaultInjector::start_fault(int64_t duration_us) {

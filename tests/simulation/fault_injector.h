@@ -14,6 +14,7 @@ class FaultInjector {
  private:
   using Repair = std::function<void()>;
 
+  void schedule_shard_outage(int64_t period_us);
   void start_fault(int64_t duration_us);
   Host& draw_host(std::optional<Role> role = {});
   bool may_lose_data(const Host& host);

@@ -8,6 +8,7 @@ int main(int argument_count, char** arguments) {
                                                 {"pipeline", Profile::kPipeline},
                                                 {"long-outage", Profile::kLongOutage},
                                                 {"router-stops", Profile::kRouterStops},
+                                                {"shard-outage", Profile::kShardOutage},
                                                 {"storage", Profile::kStorage},
                                                 {"clock-steps", Profile::kClockSteps}};
   const auto profile = profiles.find(argument_count == 4 ? arguments[3] : "basic");

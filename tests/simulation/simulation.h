@@ -33,6 +33,7 @@ enum class InjectedBug {
   kHiddenRefusals,       // Manifests deny any overflow.
   kHiddenCaptureDrops,   // Manifests omit the packets that a paused router lost.
   kUnguardedCommit,      // etcd ignores the leadership condition.
+  kLoneShards,           // Each version service assumes that its shard has every version.
   kNoReplicaCopies,      // Copies between replicas are lost.
   kWallClockAges,        // Retention measures the age of data with the wall clock.
   kSingleRetentionVote,  // One replica's size limit expires an epoch on the whole shard.
@@ -48,6 +49,7 @@ enum class Profile {
   kPipeline,     // Adds the pipeline to kBasic, with cached merges, coverage and billing.
   kLongOutage,   // Like kBasic with three routers, of which one is cut off until it is fenced.
   kRouterStops,  // Adds to kBasic: routers stop in order, and may lose what they have spooled.
+  kShardOutage,  // Like kBasic with two shards, of which one loses its quorum while routes change.
   kStorage,      // Adds to kBasic: several shards, an added shard, retention limits and orderly
                  // restarts.
   kClockSteps,   // Adds to kStorage: steps of up to 20 days on any set of nodes.

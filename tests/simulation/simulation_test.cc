@@ -9,6 +9,7 @@ namespace {
 
 constexpr uint64_t kSeedCount = 150;
 constexpr uint64_t kLongOutageSeedCount = 40;
+constexpr uint64_t kShardOutageSeedCount = 20;
 constexpr uint64_t kStorageSeedCount = 20;
 constexpr uint64_t kPipelineSeedCount = 8;
 
@@ -59,6 +60,12 @@ TEST_F(SimulationTest, KeepsEveryPromiseWhileRoutersStopAndLoseManifests) {
 TEST_F(SimulationTest, KeepsEveryPromiseWithShardsAndRetention) {
   run_seeds(kStorageSeedCount, Profile::kStorage,
             {"deletion_by_age", "deletion_by_size", "fault_dead_replica"});
+}
+
+TEST_F(SimulationTest, KeepsEveryPromiseWhileAShardHasNoQuorum) {
+  run_seeds(kShardOutageSeedCount, Profile::kShardOutage, {"version_topology", "confirmation"});
+  EXPECT_TRUE(
+      is_detected(InjectedBug::kLoneShards, Property::kExplicitGaps, Profile::kShardOutage));
 }
 
 TEST_F(SimulationTest, KeepsSavedDataAndRecoversFromClockSteps) {
