@@ -15,3 +15,5 @@ With four routers and a SIGSTOP of collector 0 after the replay, it exited with 
 The worker on one core remains unexplained. Any error ends a run without a summary, including a stalled replay and a start time that passes during the startup, and only the log names it.
 
 **Cost:** None.
+
+**The slow check** was removed later by [dividing the oracle](../divided-oracle.md).

@@ -199,7 +199,7 @@ controller::PlannerOptions parse_planner_options(std::span<const std::string> ar
   controller::PlannerOptions options;
   for (size_t index = 0; index < arguments.size(); ++index) {
     const std::string& argument = arguments[index];
-    options.allow_overlap |= argument == "--allow-overlap";
+    options.allow_overlap |= argument == "--allow-overlap" || argument == "--allow-overlap=true";
     if (argument.starts_with(cap_option + "=")) {
       options.min_coverage_cap = std::stod(argument.substr(cap_option.size() + 1));
     } else if (index > 0 && arguments[index - 1] == cap_option) {
