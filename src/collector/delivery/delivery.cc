@@ -122,7 +122,7 @@ bool is_epoch_settled(const Timing& timing, const EpochSnapshot& snapshot, size_
     if (!is_awaited[router]) continue;
     RouterUploads uploads;
     for (const StoredObject* object : manifests[router]) {
-      if (const auto manifest = try_decode_manifest(object->content.view()))
+      if (const auto manifest = try_decode_manifest_header(object->content.view()))
         uploads.manifests.emplace_back(timing, object->id, *manifest);
     }
     if (find_delivery(snapshot.epoch, uploads) == Delivery::kPending) return false;

@@ -121,6 +121,23 @@ std::optional<pb::Manifest> try_decode_manifest(std::string_view content) {
   }
 }
 
+std::optional<pb::Manifest> try_decode_manifest_header(std::string_view content) {
+  pb::ManifestHeader header;
+  if (!header.ParseFromArray(content.data(), static_cast<int>(content.size())) ||
+      (header.format_version() != 1 && header.format_version() != 2)) {
+    return std::nullopt;
+  }
+  pb::Manifest manifest;
+  manifest.set_format_version(2);
+  manifest.set_record_budget(header.record_budget());
+  manifest.mutable_measurement()->set_end_us(header.measurement().end_us());
+  manifest.mutable_port_readings()->Swap(header.mutable_port_readings());
+  manifest.mutable_versions()->Swap(header.mutable_versions());
+  for (const auto& period : header.periods()) manifest.add_versions()->set_end_us(period.end_us());
+  if (header.has_link()) manifest.mutable_link()->Swap(header.mutable_link());
+  return manifest;
+}
+
 void validate_manifest(const Timing& timing, const ObjectId& id, const pb::Manifest& manifest) {
   const auto are_within_epoch = [&](const auto& periods) {
     return std::ranges::all_of(periods, [&](const auto& period) {

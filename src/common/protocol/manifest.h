@@ -23,6 +23,9 @@ enum class ManifestKind : uint8_t {
 pb::Manifest decode_manifest(std::string_view content);
 // The same, but returns nothing instead of throwing.
 std::optional<pb::Manifest> try_decode_manifest(std::string_view content);
+// The same with only what get_manifest_kind and get_process_end_us read, and `link`. It decodes
+// no claim and no audit list.
+std::optional<pb::Manifest> try_decode_manifest_header(std::string_view content);
 
 // Throws InputError if a time lies outside the epoch of `id`, or if the fields contradict each
 // other. Such a manifest proves no coverage.

@@ -1,1 +1,2 @@
-add_module(MODULES common/batch common/revision common/timeline common/upload router/live router/sampling)
+add_module(MODULES common/batch common/revision common/timeline common/upload router/live router/sampling
+           PACKAGES libxxhash)

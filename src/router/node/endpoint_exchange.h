@@ -4,6 +4,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <string_view>
 #include <vector>
 
 #include "common/base/time.h"
@@ -11,6 +12,7 @@
 #include "common/protocol/translated_prefixes.h"
 #include "common/protocol/tunnel_endpoints.h"
 #include "router/capture/packet_source.h"
+#include "router/sampling/record_store.h"
 
 namespace flowstitch::router {
 
@@ -28,9 +30,10 @@ class EndpointExchange {
   pb::KeyChanges get_key_changes() const;
   // Adds what an earlier process knew in the open epoch.
   void resume_epoch(const pb::KeyChanges& changes, int64_t now_us);
-  // Sets the manifest's key_changes, and forgets those that ended before `epoch_end_us`.
+  // Sets the manifest's key_changes, and forgets those that ended before `epoch_end_us`. Of the
+  // other routers' endpoints, it lists only those of `records` and a sample.
   void finish_epoch(const PacketSource& source, int64_t now_us, int64_t epoch_end_us,
-                    pb::Manifest& manifest);
+                    const RecordStore& records, pb::Manifest& manifest);
 
   // A recovered router records before it hears a controller, so it needs its predecessor's list.
   // Later lists are saved in `recovery_directory` too, unless that is empty.
@@ -39,6 +42,12 @@ class EndpointExchange {
   void apply_list(const pb::TunnelEndpointList& list, PacketSource& source);
 
  private:
+  struct Endpoint {
+    int64_t end_us = INT64_MAX;
+    bool may_be_local = false;
+  };
+
+  std::set<std::string_view> choose_listed_endpoints(const RecordStore& records) const;
   void save_list() const;
 
   RouterId router_;
@@ -51,7 +60,7 @@ class EndpointExchange {
   std::vector<std::string> local_addresses_;
   TranslatedPrefixes local_prefixes_;
   bool needs_update_ = true;
-  std::map<std::string, int64_t> endpoint_end_times_us_;  // INT64_MAX for a current endpoint.
+  std::map<std::string, Endpoint> epoch_endpoints_;  // By address.
   std::map<uint32_t, TranslatedPrefixes> epoch_translators_;
 };
 

@@ -66,24 +66,6 @@ void ManifestBuilder::add_clock_error(Epoch last_epoch, int64_t error_us) {
   ++revision_;
 }
 
-void ManifestBuilder::write_claims(Epoch epoch, const ClaimLedger& claims,
-                                   pb::Manifest& manifest) const {
-  const int64_t epoch_start_us = timing_.get_start_us(epoch);
-  const int64_t epoch_end_us = timing_.get_end_us(epoch);
-  for (const RouterClaim& claim : claims.get_claims()) {
-    pb::VersionPeriod period;
-    period.set_version(claim.version->number);
-    period.set_begin_us(std::max(claim.begin_us, epoch_start_us));
-    period.set_end_us(std::min(claim.get_end_us(), epoch_end_us));
-    period.set_has_ranges(std::ranges::any_of(
-        claim.version->ranges, [](const auto& entry) { return !entry.second.empty(); }));
-    if (period.begin_us() < period.end_us()) *manifest.add_versions() = std::move(period);
-  }
-  *manifest.mutable_claims() =
-      encode_claim_table(claims.list_stated_claims(epoch_start_us, epoch_end_us));
-  manifest.set_recording_since_us(claims.get_recording_since_us());
-}
-
 void ManifestBuilder::write_drops(Epoch epoch, pb::Manifest& manifest) const {
   const int64_t epoch_start_us = timing_.get_start_us(epoch);
   const int64_t epoch_end_us = timing_.get_end_us(epoch);
@@ -105,7 +87,7 @@ pb::Manifest ManifestBuilder::describe_epoch(Epoch epoch, const Sampler& sampler
   manifest.set_record_budget(record_budget_);
   manifest.set_hash_key_id(hash_key_id);
   manifest.set_first_pending_epoch(0);
-  write_claims(epoch, claims, manifest);
+  claims.write_claims(timing_.get_start_us(epoch), timing_.get_end_us(epoch), manifest);
   write_drops(epoch, manifest);
   write_overflow(sampler.get_table().get_status(), manifest);
   sampler.get_meter().write_settings(*manifest.mutable_measurement());

@@ -45,7 +45,6 @@ class ManifestBuilder {
   void forget_epoch(Epoch epoch);
 
  private:
-  void write_claims(Epoch epoch, const ClaimLedger& claims, pb::Manifest& manifest) const;
   void write_drops(Epoch epoch, pb::Manifest& manifest) const;
 
   Timing timing_;

@@ -261,7 +261,7 @@ void Router::save_key_changes() {
 
 void Router::finish_epoch(Epoch epoch, const Sampler& sampler, pb::Manifest& manifest) {
   endpoints_.finish_epoch(environment_.source, latest_us_, options_.timing.get_end_us(epoch),
-                          manifest);
+                          sampler.get_table(), manifest);
   manifest.set_first_pending_epoch(
       std::min({epoch, exporter_.get_first_epoch(), environment_.get_first_pending_epoch()}));
   totals_.add_epoch(sampler);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <map>
+#include <span>
 #include <utility>
 
 #include "common/base/hash_ranges.h"
@@ -126,15 +127,20 @@ std::vector<EffectiveClaim> ClaimLedger::list_effective_claims() const {
   return results;
 }
 
-std::vector<Claim> ClaimLedger::list_stated_claims(int64_t epoch_start_us,
-                                                   int64_t epoch_end_us) const {
+void ClaimLedger::write_claims(int64_t epoch_start_us, int64_t epoch_end_us,
+                               pb::Manifest& manifest) const {
   std::vector<Claim> results = inherited_claims_;
   std::map<uint32_t, UnchangedRanges> runs;  // By hops.
   for (const RouterClaim& claim : claims_) {
     const int64_t begin_us = std::max(claim.begin_us, epoch_start_us);
     const int64_t end_us = std::min(claim.get_end_us(), epoch_end_us);
     if (begin_us >= end_us) continue;
+    pb::VersionPeriod& period = *manifest.add_versions();
+    period.set_version(claim.version->number);
+    period.set_begin_us(begin_us);
+    period.set_end_us(end_us);
     for (const auto& [hops, ranges] : claim.version->ranges) {
+      if (!ranges.empty()) period.set_has_ranges(true);
       UnchangedRanges& run = runs[hops];
       if (run.ranges != nullptr && begin_us <= run.claim.end_us && *run.ranges == ranges) {
         run.claim.end_us = std::max(run.claim.end_us, end_us);
@@ -145,7 +151,8 @@ std::vector<Claim> ClaimLedger::list_stated_claims(int64_t epoch_start_us,
     }
   }
   for (const auto& [hops, run] : runs) append_stated_claims(run, evicted_ranges_, results);
-  return normalize_claims(std::move(results));
+  *manifest.mutable_claims() = encode_claim_table(normalize_claims(std::move(results)));
+  manifest.set_recording_since_us(recording_since_us_);
 }
 
 }  // namespace flowstitch::router

@@ -2,7 +2,6 @@
 #pragma once
 
 #include <cstdint>
-#include <span>
 #include <vector>
 
 #include "common/protocol/claim.h"
@@ -63,16 +62,14 @@ class ClaimLedger {
 
   // Rises with every change.
   uint64_t get_revision() const { return revision_; }
-  // When the process began to record, or 0.
-  int64_t get_recording_since_us() const { return recording_since_us_; }
-  // Ascending by version, without the inherited ones.
-  std::span<const RouterClaim> get_claims() const { return claims_; }
+  // For the choice of ranges to evict. Ascending, without the inherited claims.
   std::vector<ReceivedVersion> list_versions() const;
 
   // For the sampler. Their ranges are disjoint, and the first belongs to the newest version.
   std::vector<EffectiveClaim> list_effective_claims() const;
-  // For the checkpoint and the manifest, in normal form. Shedding does not lower these shares.
-  std::vector<Claim> list_stated_claims(int64_t epoch_start_us, int64_t epoch_end_us) const;
+  // For the checkpoint and the manifest. Sets `claims` and `recording_since_us`, and adds this
+  // process's `versions`. Shedding does not lower these shares.
+  void write_claims(int64_t epoch_start_us, int64_t epoch_end_us, pb::Manifest& manifest) const;
 
  private:
   void deactivate_claim(RouterClaim& claim, const RouterClaim& successor, int64_t time_us);

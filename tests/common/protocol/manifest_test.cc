@@ -98,6 +98,23 @@ TEST(ManifestTest, DowngradeKeepsTheClaimsAndTheEvictions) {
   }
 }
 
+TEST(ManifestTest, TheHeaderHasTheKindTheEndAndTheLinkInBothFormats) {
+  pb::Manifest manifest = make_rollout_manifest();
+  manifest.mutable_link()->set_chain_id(5);
+  manifest.add_port_readings();
+  manifest.mutable_measurement()->mutable_audit_list()->add_fingerprints(1);
+  for (const uint32_t budget : {0, 10}) {
+    manifest.set_record_budget(budget);
+    if (budget > 0) downgrade_manifest(manifest);
+    const pb::Manifest header = try_decode_manifest_header(manifest.SerializeAsString()).value();
+    EXPECT_EQ(get_manifest_kind({}, header), get_manifest_kind({}, manifest));
+    EXPECT_EQ(get_process_end_us(header), 100);
+    EXPECT_EQ(header.link().chain_id(), 5);
+    EXPECT_TRUE(decode_claims(header).empty());
+    EXPECT_FALSE(header.measurement().has_audit_list());
+  }
+}
+
 TEST(ManifestTest, RejectsEachDefect) {
   using Defect = std::function<void(pb::Manifest&, pb::ClaimTable&)>;
   const std::vector<Defect> defects = {

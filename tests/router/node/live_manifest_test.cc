@@ -51,6 +51,29 @@ TEST_F(LiveManifestTest, ListsRemovedEndpointsUntilTheEpochEnds) {
   EXPECT_EQ(get_endpoints(1), Addresses{});
 }
 
+TEST_F(LiveManifestTest, ListsOnlyASampleOfTheEndpointsThatConcernNeitherItNorItsRecords) {
+  send_versions(200, {{2, get_all_hashes()}});
+  FlowKey key = make_flow_key(1);
+  key.ip_version = 4;
+  key.protocol = IPPROTO_GRE;
+  key.src_addr = {'s', 'r', 'c', '0'};
+  key.dst_addr = {'d', 's', 't', '0'};
+  source_.traffic.add_packet(kSecondUs, 1);
+  const Frame frame = build_ip_headers(key, 100);
+  source_.traffic.packets.back().data = frame.data();
+  source_.traffic.packets.back().size = static_cast<uint16_t>(frame.size());
+  Addresses addresses = {"src0", "dst0"};
+  for (int number = 0; number < 9000; ++number) addresses.push_back(fmt::format("{:04}", number));
+  send_endpoints(500, addresses);
+  add_and_remove_endpoints();
+  run_tick(4000);
+  const Addresses listed = get_endpoints(0);
+  EXPECT_GE(listed.size(), 256);
+  EXPECT_LE(listed.size(), 259);
+  for (const char* address : {"aaaa", "src0", "dst0"})
+    EXPECT_EQ(std::ranges::count(listed, address), 1) << address;
+}
+
 // A restarted controller has no entry for a router that reports no translator.
 TEST_F(LiveManifestTest, KeepsRaisedTtlsUntilACompleteListLacksThem) {
   const auto send_list = [&](int64_t time_ms, bool is_complete, bool raises_ttls) {

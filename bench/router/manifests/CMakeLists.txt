@@ -1,0 +1,2 @@
+add_executable(manifest_benchmark manifest_benchmark.cc)
+target_link_libraries(manifest_benchmark PRIVATE flowstitch_router_sampling)
