@@ -1,6 +1,7 @@
 """The launcher of flowstitch-etcd@.service, with a real etcd member."""
 
 import http.client
+import os
 import shutil
 import socket
 import ssl
@@ -8,6 +9,7 @@ import subprocess
 import tomllib
 from contextlib import ExitStack
 
+import pytest
 from cluster_support import REPOSITORY, run_flowstitch, wait_until
 
 TIMEOUT_SECONDS = 60
@@ -28,6 +30,37 @@ def initialize_deployment(directory):
             text = text.replace(member[key], address)
     path.write_text(text)
     return address
+
+
+@pytest.mark.parametrize(
+    ("version", "renamed_setting", "message"),
+    [
+        ("3.4.9", "none", "needs 3.4.23 or later"),
+        ("3.6.0", "SnapshotCatchUpEntries", "would ignore SnapshotCatchUpEntries"),
+        ("3.10.0", "CRLFile", "would ignore CRLFile"),
+    ],
+)
+def test_refuses_an_etcd_that_is_old_or_lacks_a_setting(
+    tmp_path, version, renamed_setting, message
+):
+    initialize_deployment(tmp_path)
+    wrapper = tmp_path / "bin/etcd"
+    wrapper.parent.mkdir()
+    wrapper.write_text(
+        f'#!/bin/sh\n[ "$1" = --version ] && exec echo "etcd Version: {version}"\n'
+        f'sed s/{renamed_setting}/Unknown/ "$2" | {shutil.which("etcd")} --config-file /dev/stdin\n'
+    )
+    wrapper.chmod(0o755)
+    result = subprocess.run(
+        [REPOSITORY / "packaging/flowstitch-etcd", "0", tmp_path / "nodes/etcd-0"],
+        cwd=tmp_path,
+        env={**os.environ, "PATH": f"{wrapper.parent}:{os.environ['PATH']}"},
+        capture_output=True,
+        text=True,
+        timeout=TIMEOUT_SECONDS,
+    )
+    assert result.returncode == 2
+    assert message in result.stderr
 
 
 def test_revocation_closes_the_open_connections_of_its_key(tmp_path):

@@ -48,7 +48,7 @@ void FaultInjector::schedule_shard_outage(int64_t period_us) {
   };
   const int64_t step_us = period_us / 12;
   const size_t first_index = scheduler_.draw_index(2) * kReplicaCount;
-  for (const size_t index : {first_index, first_index + 1}) {
+  for (const size_t index : {first_index, first_index + 1, first_index + 2}) {
     schedule_stop({Role::kCollector, static_cast<uint16_t>(index)}, 2 * step_us, 9 * step_us);
   }
   schedule_fault(3 * step_us, scheduler_.draw_integer(4, 12) * step_us,
