@@ -3,7 +3,7 @@
 
 Other options go to `flowstitch testbed`. `--dump` enables the comparisons with the true flows.
 `--collector-option=--retention-days=DAYS` or `--collector-option=--retention-bytes=SIZE` allows
-old epochs to disappear, and needs `--no-check`, as does a scenario with clock steps. With both
+old epochs to disappear, and needs `--no-check`. With both
 `--no-check` and `--dump`, the scenario runs a second time to obtain the true flows.
 """
 

@@ -60,6 +60,14 @@ groups:
         annotations:
           summary: "The clocks of {{ $value }} routers exceed the error bound"
           runbook: docs/monitoring.md#clockerror
+      - alert: FlowstitchSystemClockIgnored
+        expr: flowstitch_system_clock_offset_seconds != 0 or flowstitch_clock_admitted == 0
+        for: 5m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} does not follow its system clock"
+          runbook: docs/monitoring.md#systemclockignored
       - alert: FlowstitchRoutingHistoryIncomplete
         expr: min(flowstitch_routing_history_incomplete and topk(1, flowstitch_coverage_epoch_end_seconds)) == 1
         for: 5m

@@ -11,6 +11,8 @@ namespace {
 
 void add_fault_options(CLI::App& command, testbed::InjectedFaults& faults) {
   command.add_option("--clock-offset-us", faults.clock_offset_us, "Offset added to the clock");
+  command.add_option("--clock-step-file", faults.clock_step_path,
+                     "File with a further offset of the clock in microseconds, which may change");
   command.add_option("--min-router-delay-us", faults.min_router_delay_us,
                      "Least delay of a message to a router");
   command.add_option("--max-router-delay-us", faults.max_router_delay_us,

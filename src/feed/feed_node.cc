@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include "common/net/worker_executor.h"
+#include "common/revision/admission.h"
 #include "common/revision/follower.h"
 #include "common/upload/uploader.h"
 #include "feed/sources.h"
@@ -16,10 +17,12 @@ constexpr int64_t kFeedTickUs = 5 * kMillisecondUs;
 }  // namespace
 
 void run_feed(const FeedNodeOptions& options) {
-  const LoadedDeployment loaded = load_node_deployment(options.node.config_path);
+  LoadedDeployment loaded = load_node_deployment(options.node.config_path);
   const Deployment& deployment = loaded.deployment;
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
   NodeRuntime runtime(deployment, {Role::kFeed}, options.node.runtime);
+  NodeClock clock(runtime, deployment, {Role::kFeed}, options.node);
+  if (!wait_for_admitted_time(clock, runtime, {Role::kFeed}, loaded)) return;
   std::optional<Uploader> uploader;  // Outlives the executor.
   WorkerExecutor executor(runtime);
   uploader.emplace(UploaderOptions{deployment.timing, deployment.get_shard_layout()},
@@ -54,7 +57,7 @@ void run_feed(const FeedNodeOptions& options) {
     return true;
   };
   RevisionFollower follower(loaded, {Role::kFeed}, runtime, apply_deployment);
-  runtime.run({source.get(), &feed, &*uploader, &follower}, kFeedTickUs);
+  runtime.run({&clock.get_agreement(), source.get(), &feed, &*uploader, &follower}, kFeedTickUs);
 }
 
 }  // namespace flowstitch::feed

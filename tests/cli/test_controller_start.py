@@ -31,6 +31,8 @@ def test_only_the_demands_of_an_earlier_revision_may_name_unknown_routers(tmp_pa
             if node_revision == 2:
                 assert process.wait(timeout=60) == 2
             else:
-                assert any("etcd" in line for line in process.stderr), "the controller has exited"
+                assert any(
+                    "collector" in line for line in process.stderr
+                ), "the controller has exited"
         finally:
             process.terminate()

@@ -42,6 +42,8 @@ CASES = {
     "no_byte_coverage": ([("coverage_bytes_ratio", "1x50 stale")], ["ByteCoverageUnknown"]),
     "briefly_no_byte_coverage": ([("coverage_bytes_ratio", "1x60 stale")], []),
     "clock_step": ([('coverage_gaps.*"clock_error"', "0x62 1 0 0")], ["ClockError"]),
+    "holdover": ([("system_clock_offset.*feed", "0x55 -7200x9")], ["SystemClockIgnored"]),
+    "no_admission": ([("clock_admitted.*feed", "1x55 0x9")], ["SystemClockIgnored"]),
     "other_gap": ([('coverage_gaps.*"overflow"', "1x65")], []),
     "stale_collector_hides_nothing": (
         [

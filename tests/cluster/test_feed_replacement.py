@@ -20,7 +20,7 @@ def run_feed(collectors, clock_offset_us, weight):
     command += ["--config", collectors.get_config_path(), "--data-directory", directory]
     state = {
         "kind": "state",
-        "time_us": time.time_ns() // 1000 + clock_offset_us,
+        "time_us": time.time_ns() // 1000,
         "event_count": weight,
         "links": [{"source": "r0", "target": "r1", "weight": weight}],
     }
@@ -64,7 +64,7 @@ def test_controller_follows_a_new_feed_with_an_earlier_clock(tmp_path):
             stack.enter_context(collectors.run_replica(index))
         with run_feed(collectors, HOUR_US, weight=7):
             wait_for_event_count(collectors, 7)
-            assert "60.0 min ahead" in collectors.try_client("status")
+            wait_until(lambda: "60.0 min ahead" in collectors.try_client("status"), 60)
         with run_feed(collectors, 0, weight=3):
             wait_for_event_count(collectors, 3)
-            assert "ahead" not in collectors.try_client("status")
+            wait_until(lambda: "ahead" not in collectors.try_client("status"), 60)

@@ -84,7 +84,7 @@ def test_clock_step_is_named_and_deletes_nothing(shard):
     shard.restart_replica(1, clock_offset_us=CLOCK_STEP_US)
     shard.wait_until_healthy()
     for index in (0, 1):
-        [error] = shard.wait_for_json(index, "status")["clock_errors"]
+        [error] = wait_until(lambda: shard.wait_for_json(index, "status")["clock_errors"], 60)
         assert error == {"node": "collector-1", "offset_us": pytest.approx(CLOCK_STEP_US, rel=1e-4)}
     for clock_offset_us in (CLOCK_STEP_US, 0):
         for index in range(3):

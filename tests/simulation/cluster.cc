@@ -29,7 +29,10 @@ void intercept_message(Cluster& cluster, NodeId destination, Message& message) {
         cluster.local_stores.at(destination.index)->get_first_retained_epoch());
     message = make_message(message.channel, header, message.payload);
   }
-  if (destination.role != Role::kRouter || message.channel == Channel::kUpload) return;
+  if (destination.role != Role::kRouter || message.channel == Channel::kUpload ||
+      message.channel == Channel::kClock) {
+    return;
+  }
   auto assignment = parse_proto<pb::Assignment>(message.header.view());
   cluster.checker.check_assignment(assignment);
   if (message.channel == Channel::kVersion) cluster.checker.check_confirmation(assignment);
@@ -84,10 +87,13 @@ Cluster::Cluster(uint64_t seed, InjectedBug bug, Profile profile)
 }
 
 void Cluster::start_process(Host& host) {
-  constexpr std::array kStarters{start_router, start_controller, start_collector, start_feed};
-  host.disk.set_sync_failure(false);  // A collector that cannot sync refuses to start.
-  host.process = std::make_shared<Process>(network, host);
-  kStarters.at(static_cast<size_t>(host.id.role))(*this, *host.process);
+  host.waiting_process = std::make_shared<Process>(network, host);
+  start_clock(*this, *host.waiting_process, [this, &host] {
+    constexpr std::array kStarters{start_router, start_controller, start_collector, start_feed};
+    host.disk.set_sync_failure(false);  // A collector that cannot sync refuses to start.
+    host.process = std::move(host.waiting_process);
+    kStarters.at(static_cast<size_t>(host.id.role))(*this, *host.process);
+  });
 }
 
 RouterId Cluster::get_router_count() const {

@@ -37,6 +37,7 @@ struct Cluster {
   StorageChecker storage_checker;
   MemoryEtcd etcd;
   int etcd_outage_count = 0;
+  bool may_have_wrong_time = false;  // Two collectors of a shard may have voted for one.
 
   // By node index. An entry is valid while that node's process runs.
   std::map<uint16_t, CaptureQueue*> capture_queues;
@@ -52,6 +53,10 @@ struct Cluster {
   Network network;  // Last, because the processes use the other members.
 };
 
+// Calls `start_role` once the time is admitted.
+void start_clock(Cluster& cluster, Process& process, const std::function<void()>& start_role);
+// As the operator must if a wrong time was admitted. All system clocks must be right.
+void reset_wrong_time(Cluster& cluster);
 void start_router(Cluster& cluster, Process& process);
 void start_controller(Cluster& cluster, Process& process);
 void start_collector(Cluster& cluster, Process& process);

@@ -45,7 +45,7 @@ class ObservedDisk final : public Disk {
       const SharedBytes content = tail.substr(offset, info.size);
       if (compute_checksum(content.view()) != info.checksum) continue;
       cluster_.storage_checker.observe_sync(host_.id.index, {info.id, content},
-                                            host_.clock_step_us);
+                                            host_.process->get_wrong_offset_us());
     }
   }
 
@@ -152,7 +152,7 @@ class Client {
 void start_collector(Cluster& cluster, Process& process) {
   Host& host = process.get_host();
   const auto read_monotonic_us = [&] {
-    return cluster.bug == InjectedBug::kWallClockAges ? process.get_time_us()
+    return cluster.bug == InjectedBug::kWallClockAges ? process.get_system_time_us()
                                                       : cluster.scheduler.get_time_us();
   };
   auto& arrivals = process.add_component<collector::ArrivalNotifier>();

@@ -27,6 +27,7 @@ FaultInjector::FaultInjector(Cluster& cluster, int64_t period_us)
     for (const auto& [id, host] : cluster_.network.hosts) backups_[id] = host.disk;
   });
   if (cluster_.profile == Profile::kShardOutage) schedule_shard_outage(period_us);
+  if (cluster_.profile == Profile::kClockSteps) schedule_lasting_step(period_us);
   if (cluster_.profile != Profile::kLongOutage) return;
   const int64_t start_us = cluster_.timing.epoch_us / 2;
   scheduler_.schedule_event(start_us, [this, duration_us = period_us - start_us] {
@@ -105,7 +106,7 @@ void FaultInjector::start_fault(int64_t duration_us) {
                   {"dead_replica", [&] { return restart_beside_dead_replica(duration_us); }});
   }
   if (cluster_.profile >= Profile::kClockSteps) {
-    faults.insert(faults.end(), 3, {"clock_step", [&] { return step_clocks(); }});
+    faults.insert(faults.end(), 3, {"clock_step", [&] { return step_clocks(draw_clock_step()); }});
   }
   const auto& [name, start] = faults[scheduler_.draw_index(faults.size())];
   log_info("at {:.3f}: fault {} for {} us", convert_to_seconds(scheduler_.get_time_us()), name,
@@ -152,7 +153,7 @@ bool FaultInjector::may_lose_data(const Host& host) {
 
 FaultInjector::Repair FaultInjector::stop_process(Host& host) {
   ++host.stop_count;
-  host.process.reset();
+  host.process = host.waiting_process = nullptr;
   return [this, &host] {
     if (--host.stop_count == 0) cluster_.start_process(host);
   };
@@ -193,6 +194,8 @@ FaultInjector::Repair FaultInjector::restart_beside_dead_replica(int64_t duratio
 
 FaultInjector::Repair FaultInjector::crash_host(Host& host) {
   host.disk.lose_unsynced_data([&](size_t size) { return scheduler_.draw_index(size + 1); });
+  ++host.boot_count;
+  host.boot_us = scheduler_.get_time_us();
   return stop_process(host);
 }
 
@@ -210,7 +213,7 @@ FaultInjector::Repair FaultInjector::crash_all_collectors() {
 FaultInjector::Repair FaultInjector::pause_process(Host& host) {
   ++host.pause_count;
   return [&host] {
-    if (--host.pause_count == 0 && host.process) host.process->run_deferred_events();
+    if (--host.pause_count == 0 && host.find_process()) host.find_process()->run_deferred_events();
   };
 }
 
@@ -263,26 +266,44 @@ FaultInjector::Repair FaultInjector::offset_clock(Host& host) {
   return std::bind_front(restart_with_offset, 0);
 }
 
-FaultInjector::Repair FaultInjector::step_clocks() {
-  const std::array sizes_us{3 * cluster_.timing.epoch_us, 7200 * kSecondUs,
+FaultInjector::ClockStep FaultInjector::draw_clock_step() {
+  const std::array sizes_us{700 * kMillisecondUs, 3 * cluster_.timing.epoch_us, 7200 * kSecondUs,
                             20 * 86'400 * kSecondUs};
   const int sign = scheduler_.draw_boolean(0.6) ? 1 : -1;
-  const int64_t step_us = sign * sizes_us[scheduler_.draw_index(sizes_us.size())];
-  const double share = std::array{0.2, 0.6, 1.0}[scheduler_.draw_index(3)];
+  return {sign * sizes_us[scheduler_.draw_index(sizes_us.size())],
+          std::array{0.2, 0.6, 1.0}[scheduler_.draw_index(3)], scheduler_.draw_boolean(0.3)};
+}
+
+// Random faults seldom leave a wrong time on most hosts, or a small error on a few, for long.
+void FaultInjector::schedule_lasting_step(int64_t period_us) {
+  const std::array steps{draw_clock_step(), ClockStep{7200 * kSecondUs, 1.0, true},
+                         ClockStep{950 * kMillisecondUs, 0.2, false}};
+  const ClockStep step = steps[scheduler_.draw_index(steps.size())];
+  scheduler_.schedule_event(scheduler_.draw_integer(0, period_us / 4), [this, step, period_us] {
+    scheduler_.schedule_event(period_us / 2, step_clocks(step));
+  });
+}
+
+FaultInjector::Repair FaultInjector::step_clocks(const ClockStep& step) {
+  const int64_t step_us = step.offset_us;
   std::vector<Host*> hosts;
   for (auto& [id, host] : cluster_.network.hosts) {
-    if (scheduler_.draw_boolean(share)) hosts.push_back(&host);
+    if (scheduler_.draw_boolean(step.host_share)) hosts.push_back(&host);
   }
-  cluster_.checker.observe_clock_step();
-  const auto apply_step = [this, hosts](int64_t offset_us) {
+  // A node follows a step within the tolerance without a vote.
+  if (std::abs(step_us) < kSecondUs) cluster_.checker.observe_clock_step();
+  const auto apply_step = [this, hosts, is_at_boot = step.is_at_boot](int64_t offset_us) {
     for (Host* host : hosts) {
       log_info("at {:.3f}: the clock of role {} and index {} steps by {} us",
                convert_to_seconds(scheduler_.get_time_us()), static_cast<int>(host->id.role),
                host->id.index, offset_us);
+      if (host->clock_step_us == 0) host->first_step_us = scheduler_.get_time_us();
       host->clock_step_us += offset_us;
-      // A router exits after a backward step, and its service manager starts it again.
-      if ((host->id.role == Role::kRouter && offset_us < 0) || scheduler_.draw_boolean(0.3))
+      if (is_at_boot && scheduler_.draw_boolean(0.7)) {
+        crash_host (*host)();
+      } else if (scheduler_.draw_boolean(0.3)) {
         stop_process (*host)();
+      }
     }
   };
   apply_step(step_us);

@@ -14,6 +14,14 @@ class FaultInjector {
  private:
   using Repair = std::function<void()>;
 
+  struct ClockStep {
+    int64_t offset_us = 0;
+    double host_share = 0;
+    bool is_at_boot = false;  // Most of those hosts boot with the new time.
+  };
+
+  ClockStep draw_clock_step();
+  void schedule_lasting_step(int64_t period_us);
   void schedule_shard_outage(int64_t period_us);
   void start_fault(int64_t duration_us);
   Host& draw_host(std::optional<Role> role = {});
@@ -31,7 +39,7 @@ class FaultInjector {
   Repair flip_bit(Host& host);
   Repair fail_writes(Host& host);
   Repair offset_clock(Host& host);
-  Repair step_clocks();
+  Repair step_clocks(const ClockStep& step);
   Repair change_link();
   Repair drain_router(RouterId router);
 

@@ -19,18 +19,19 @@ void start_feed(Cluster& cluster, Process& process) {
       feed::FeedOptions{cluster.timing, kControllerCount, incarnation,
                         cluster.traffic.get_max_convergence_us()},
       states[0].topology, process, upload_history);
-  // The source timestamps each event in true time, apart from steps of the feed's clock, and the
-  // feed reads it with some delay.
-  const int64_t& step_us = process.get_host().clock_step_us;
+  // The source timestamps each event in true time, unless the feed has admitted a wrong one, and
+  // the feed reads it with some delay.
   auto& next_event = process.add_component<size_t>(states.size());
-  feed.set_state(process.get_time_us(), cluster.scheduler.get_time_us() + step_us,
+  feed.set_state(process.get_time_us(),
+                 cluster.scheduler.get_time_us() + process.get_wrong_offset_us(),
                  states.back().topology.links, next_event - 1);
   process.schedule_periodically(100 * kMillisecondUs, [&] {
     for (; next_event < states.size(); ++next_event) {
-      feed.add_event(process.get_time_us(), states[next_event].begin_us + step_us,
+      feed.add_event(process.get_time_us(),
+                     states[next_event].begin_us + process.get_wrong_offset_us(),
                      states[next_event].changed_links);
     }
-    feed.advance_watermark(cluster.scheduler.get_time_us() + step_us);
+    feed.advance_watermark(cluster.scheduler.get_time_us() + process.get_wrong_offset_us());
   });
   process.start_ticks(100 * kMillisecondUs);
 }

@@ -98,9 +98,9 @@ std::vector<EpochSnapshotPointer> FiberStore::read_from_replicas(Epoch first, Ep
   wait_for_result();
   auto snapshots = collector::make_snapshots(store_, result_);
   const Host& host = process_.get_host();
-  cluster_.storage_checker.check_read(
-      {host.id.index, start_us, first, last, get_first_served_epoch(), host.clock_step_us},
-      snapshots);
+  cluster_.storage_checker.check_read({host.id.index, start_us, first, last,
+                                       get_first_served_epoch(), process_.get_wrong_offset_us()},
+                                      snapshots);
   return snapshots;
 }
 

@@ -81,6 +81,11 @@ void Process::start_ticks(int64_t interval_us) {
   });
 }
 
+int64_t Process::get_wrong_offset_us() const {
+  const int64_t offset_us = get_time_us() - network_.scheduler.get_time_us();
+  return std::abs(offset_us) > kSecondUs ? offset_us : 0;
+}
+
 void Process::run_deferred_events() {
   for (auto& event : std::exchange(deferred_events_, {})) schedule_event(0, std::move(event));
 }
@@ -88,7 +93,7 @@ void Process::run_deferred_events() {
 void Process::send_message(NodeId destination, Message message) {
   network_.intercept_message(destination, message);
   Scheduler& scheduler = network_.scheduler;
-  Process* receiver = network_.hosts.at(destination).process.get();
+  Process* receiver = network_.hosts.at(destination).find_process();
   if (receiver == nullptr || host_.outbound_block_count > 0 ||
       scheduler.draw_boolean(network_.loss_probability)) {
     return;

@@ -6,6 +6,7 @@
 #include <optional>
 
 #include "common/base/task_executor.h"
+#include "common/clock/admitted_clock.h"
 #include "common/protocol/state_machine.h"
 #include "tests/simulation/fiber.h"
 #include "tests/simulation/scheduler.h"
@@ -21,12 +22,20 @@ struct Host {
   MemoryDisk disk;
   int64_t clock_offset_us = 0;
   int64_t clock_step_us = 0;  // A further offset, which the node does not know.
+  int64_t first_step_us = 0;  // Since when clock_step_us has not been 0.
+  int64_t proposal_us = 0;    // When a collector may last have voted for a wrong system clock.
+  int64_t min_time_us = 0;    // Its admitted time must not be earlier.
+  int64_t boot_us = 0;
+  int boot_count = 0;
   int stop_count = 0;
   int pause_count = 0;
   int inbound_block_count = 0;
   int outbound_block_count = 0;
   int slow_disk_count = 0;
   std::shared_ptr<Process> process;
+  std::shared_ptr<Process> waiting_process;  // Becomes `process` once its time is admitted.
+
+  Process* find_process() const { return process ? process.get() : waiting_process.get(); }
 };
 
 struct Network {
@@ -81,9 +90,20 @@ class Process final : public Transport, public std::enable_shared_from_this<Proc
   void start_ticks(int64_t interval_us);
   void run_deferred_events();
 
-  int64_t get_time_us() const {
+  // Must precede the other calls. With `uses_system_clock`, get_time_us ignores `clock`.
+  void set_clock(AdmittedClock& clock, bool uses_system_clock) {
+    clock_ = &clock;
+    uses_system_clock_ = uses_system_clock;
+  }
+  AdmittedClock& get_clock() const { return *clock_; }
+  int64_t get_system_time_us() const {
     return network_.scheduler.get_time_us() + host_.clock_offset_us + host_.clock_step_us;
   }
+  int64_t get_time_us() const {
+    return uses_system_clock_ ? get_system_time_us() : clock_->get_time_us();
+  }
+  // The offset of get_time_us from true time if it exceeds any known error, and otherwise 0.
+  int64_t get_wrong_offset_us() const;
   Host& get_host() const { return host_; }
 
   void send_message(NodeId destination, Message message) override;
@@ -92,6 +112,8 @@ class Process final : public Transport, public std::enable_shared_from_this<Proc
  private:
   Network& network_;
   Host& host_;
+  AdmittedClock* clock_ = nullptr;
+  bool uses_system_clock_ = false;
   std::vector<std::shared_ptr<void>> components_;
   std::vector<StateMachine*> machines_;
   std::list<FiberExecutor> executors_;

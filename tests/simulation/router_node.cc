@@ -1,4 +1,5 @@
 #include "common/upload/uploader.h"
+#include "router/node/clock_monitor.h"
 #include "router/node/router.h"
 #include "tests/simulation/cluster.h"
 
@@ -100,7 +101,12 @@ void start_router(Cluster& cluster, Process& process) {
                                  [](int64_t) {});
           },
       .read_clock_error_us =
-          [&] { return std::max(cluster.timing.clock_error_us, std::abs(host.clock_offset_us)); },
+          [&, monitor = router::ClockMonitor(process.get_clock(), 0, false)]() mutable {
+            const int64_t bound_us = cluster.timing.clock_error_us;
+            const int64_t error_us = std::max(bound_us, std::abs(host.clock_offset_us));
+            process.get_clock().set_system_error_us(error_us - bound_us);
+            return error_us + monitor.read_error_us();
+          },
       .save_stop_record =
           [&](const router::StopRecord& record) { cluster.stop_records[host.id.index] = record; },
       .get_first_pending_epoch = [&] { return uploader.get_first_pending_epoch(); },

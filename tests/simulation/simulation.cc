@@ -26,6 +26,9 @@ bool have_equal_replicas(Cluster& cluster, uint16_t shard, Epoch last) {
 
 // Returns why the cluster has not converged by `epoch`, which has ended, or an empty string.
 std::string find_divergence(Cluster& cluster, Epoch epoch) {
+  for (const auto& [id, host] : cluster.network.hosts) {
+    if (!host.process) return "a node has no admitted time";
+  }
   int leader_count = 0;
   for (const auto& [index, controller] : cluster.controllers)
     leader_count += controller->is_leader();
@@ -70,6 +73,7 @@ void run_scenario(Cluster& cluster) {
   while (open_epoch < kFirstSimulatedEpoch + kFaultEpochCount) run_epoch();
 
   cluster.network.loss_probability = 0;
+  reset_wrong_time(cluster);
   const Epoch end_epoch = open_epoch + kMaxRecoveryEpochCount;
   run_epoch();
   std::string divergence;

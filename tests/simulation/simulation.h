@@ -21,6 +21,8 @@ enum class Property {
   kCurrentFlows,  // In this and the next two, cached data gives the answer of a new computation.
   kCurrentCoverage,
   kCurrentBills,
+  kMonotonicTime,  // A node's time never goes back.
+  kAgreedTime,     // It is far from true time only if two collectors have proposed that.
 };
 
 // Defects that a test injects around the production code, to show that each checker can fail.
@@ -42,6 +44,8 @@ enum class InjectedBug {
   kWrongOverlays,        // Cached overlays come from the merge of kMergeAddsDuplicates.
   kUnlinkedManifests,    // Manifests do not name their predecessors.
   kConstantDigests,      // An epoch's digest does not change when it gains an object.
+  kSystemClockTime,      // Controllers use their system clocks.
+  kTrustedBootClock,     // A starting node admits its system clock without votes.
 };
 
 enum class Profile {

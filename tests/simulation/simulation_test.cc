@@ -70,7 +70,8 @@ TEST_F(SimulationTest, KeepsEveryPromiseWhileAShardHasNoQuorum) {
 
 TEST_F(SimulationTest, KeepsSavedDataAndRecoversFromClockSteps) {
   run_seeds(kStorageSeedCount, Profile::kClockSteps,
-            {"deletion_by_age", "fault_clock_step", "measured_clock_error"});
+            {"deletion_by_age", "fault_clock_step", "measured_clock_error", "holdover_tick",
+             "clock_reset"});
 }
 
 // The faults of these seeds leave a plan with a gap that loses almost no flow.
@@ -111,6 +112,13 @@ TEST_F(SimulationTest, EachStorageCheckerDetectsAnInjectedBug) {
       is_detected(InjectedBug::kSingleRetentionVote, Property::kRetention, Profile::kStorage));
   EXPECT_TRUE(
       is_detected(InjectedBug::kWrongShardSeed, Property::kRecordedOnce, Profile::kStorage));
+}
+
+TEST_F(SimulationTest, EachClockCheckerDetectsAnInjectedBug) {
+  EXPECT_TRUE(
+      is_detected(InjectedBug::kSystemClockTime, Property::kMonotonicTime, Profile::kClockSteps));
+  EXPECT_TRUE(
+      is_detected(InjectedBug::kTrustedBootClock, Property::kAgreedTime, Profile::kClockSteps));
 }
 
 TEST_F(SimulationTest, EachPipelineCheckerDetectsAnInjectedBug) {

@@ -67,6 +67,19 @@ void StorageChecker::observe_acknowledgement(const ObjectId& id, std::optional<u
   }
 }
 
+bool StorageChecker::has_future_objects() const {
+  // Fences and the objects of a clock that is slightly ahead are in the next epoch.
+  const Epoch first = timing_.get_epoch(scheduler_.get_time_us()) + 2;
+  return std::ranges::any_of(shards_, [&](const Objects& objects) {
+    return objects.lower_bound({first}) != objects.end();
+  });
+}
+
+void StorageChecker::forget_future_objects() {
+  const Epoch first = timing_.get_epoch(scheduler_.get_time_us()) + 1;
+  for (Objects& objects : shards_) objects.erase(objects.lower_bound({first}), objects.end());
+}
+
 void StorageChecker::check_deletion(uint16_t collector_index, Epoch epoch,
                                     Epoch first_retained_epoch, uint64_t used_bytes) {
   const collector::MaintenanceOptions& limits = setup_.limits[collector_index];

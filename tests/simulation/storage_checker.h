@@ -42,6 +42,9 @@ class StorageChecker {
   void observe_acknowledgement(const ObjectId& id, std::optional<uint16_t> shard = {});
   // A collector's disk is about to be wiped, restored from a backup or corrupted.
   void observe_data_loss() { last_data_loss_us_ = scheduler_.get_time_us(); }
+  // These two concern the epochs that have not begun in true time, which a reset deletes.
+  bool has_future_objects() const;
+  void forget_future_objects();
   // `first_retained_epoch` is the store's after the deletion, and `used_bytes` its size before.
   void check_deletion(uint16_t collector_index, Epoch epoch, Epoch first_retained_epoch,
                       uint64_t used_bytes);

@@ -219,8 +219,7 @@ def test_consistent_history_exercises_and_passes_every_check():
     history = build_history()
     add_missing_flow(["a", None])(history)  # No report claims this path.
     verdicts = checker.check_history(history)
-    for name in ("deletion_order", "misdated_batches"):
-        assert verdicts.pop(name).comparison_count == 0
+    assert verdicts.pop("deletion_order").comparison_count == 0
     assert verdicts.keys() == {name for name, _ in CORRUPTIONS}
     for name, verdict in verdicts.items():
         assert verdict.comparison_count > 0 and verdict.violations == [], name
@@ -256,26 +255,11 @@ def test_intervals_may_miss_the_truth_only_as_often_as_chance_explains(miss_coun
     assert ("measured_flows" not in list_failed_checks(history)) == is_plausible
 
 
-def test_a_wrong_clock_excuses_a_missing_report_but_no_missing_row():
-    history = build_history()
-    history.clock_steps = [model.Fault("clock_step", "collector:1", 0, 12 * SECOND_US)]
-    set_field("report", "status", value=404)(history)
-    assert list_failed_checks(history) == []
-    set_field("search", "body", "rows", value=[])(history)
-    assert "monotonic_rows" in list_failed_checks(history)
-
-
-def test_a_batch_that_was_saved_before_its_epoch_must_be_among_the_misdated_records():
+def test_a_batch_that_was_saved_before_its_epoch_must_be_served():
     history = build_history()
     body = dict(router="a", batch="2-0", record_count=1)
     history.operations.append(model.Operation("saved", SECOND_US, SECOND_US, 200, body, EPOCH))
     assert list_failed_checks(history) == ["saved_batches"]
-    history.clock_steps = [model.Fault("clock_step", "feed", 0, 2 * SECOND_US)]
-    totals = deepcopy(history.list_answers("router_totals")[-1])
-    history.operations.append(replace(totals, kind="misdated_totals", round_id=0))
-    assert list_failed_checks(history) == []
-    set_field("misdated_totals", "body", "rows", value=[])(history)
-    assert list_failed_checks(history) == ["misdated_batches"]
 
 
 @pytest.mark.parametrize("reason", ["fenced", "overflow"])

@@ -13,7 +13,6 @@ CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
     order_checks.check_monotonic_reports,
     order_checks.check_versions,
     order_checks.check_saved_batches,
-    order_checks.check_misdated_batches,
     order_checks.check_claimed_records,
     order_checks.check_registrations,
     content_checks.check_equal_revisions,
@@ -44,12 +43,6 @@ CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
     retention_checks.check_final_rows,
     retention_checks.check_final_bills,
 )
-# All other checks also apply to the answers of a collector whose clock is wrong.
-CLOCK_DEPENDENT_CHECKS = (
-    order_checks.check_monotonic_reports,
-    retention_checks.check_final_rows,
-    retention_checks.check_final_bills,
-)
 
 
 @dataclass
@@ -62,9 +55,6 @@ def check_history(history: History) -> dict[str, Verdict]:
     verdicts = {}
     retained = retention_checks.remove_expired_answers(history)
     inputs = dict.fromkeys(CHECKS, retained)
-    inputs |= dict.fromkeys(
-        CLOCK_DEPENDENT_CHECKS, fault_checks.remove_wrong_clock_answers(retained)
-    )
     inputs[retention_checks.check_deletion_order] = history
     for check, checked_history in inputs.items():
         results = list(check(checked_history))

@@ -15,20 +15,8 @@ MAX_UNREAD_US = 250_000  # A killed router loses the packets in its capture queu
 MAX_STARTUP_US = 1_000_000
 
 
-def remove_wrong_clock_answers(history: History) -> History:
-    """A collector with a wrong clock cannot know which epochs have ended or are final."""
-    operations = [item for item in history.operations if not history.has_wrong_clock(item)]
-    return replace(history, operations=operations)
-
-
 def check_report_times(history: History) -> Results:
-    """Only a collector whose clock is wrong may publish a report before its epoch's end."""
-    reports = [
-        report
-        for report in history.list_answers("report")
-        if report.end_us >= history.setup.get_end_us(report.epoch)
-        or not history.has_wrong_clock(report)
-    ]
+    reports = history.list_answers("report")
     for epoch in history.setup.list_epochs():
         end_us = history.setup.get_end_us(epoch)
         delays_us = [report.end_us - end_us for report in reports if report.epoch == epoch]
@@ -108,9 +96,7 @@ def is_in_outage(flow: Row, faults: list[Fault], setup: Setup) -> bool:
 def check_resumed_epochs(history: History) -> Results:
     """A killed router uploads its open epoch, and loses only the flows of its outage."""
     setup = history.setup
-    faults = [
-        item for item in history.faults + history.clock_steps if item.node.startswith("router:")
-    ]
+    faults = [item for item in history.faults if item.node.startswith("router:")]
     counted_flows = list_counted_flows(history)
     for _, answers in history.list_stable_rounds():
         report = answers.get("report")

@@ -101,19 +101,10 @@ class History:
     recovery_us: int  # Operations that start later follow all traffic and faults.
     true_flows: list[Row] = field(default_factory=list)  # In the sample prefix; needs --dump.
     true_epochs: list[Row] = field(default_factory=list)  # Totals, as in the testbed's summary.
-    clock_steps: list[Fault] = field(default_factory=list)  # Each includes the whole step.
     true_arrivals: list[Row] = field(default_factory=list)  # See read_true_arrivals; needs --dump.
 
     def list_answers(self, *kinds: str) -> list[Operation]:
         return [item for item in self.operations if item.kind in kinds and item.status == 200]
-
-    def has_wrong_clock(self, operation: Operation) -> bool:
-        return any(
-            step.node == f"collector:{operation.collector}"
-            and step.start_us < operation.end_us
-            and operation.start_us < step.end_us
-            for step in self.clock_steps
-        )
 
     def list_stable_rounds(self) -> Iterator[tuple[str, dict[str, Operation]]]:
         """Yields the revision and answers of each round that began and ended in one revision."""
@@ -138,7 +129,6 @@ def write_history(path: Path, history: History) -> None:
         "recovery_us": history.recovery_us,
         "true_flows": history.true_flows,
         "true_epochs": history.true_epochs,
-        "clock_steps": [asdict(step) for step in history.clock_steps],
         "true_arrivals": history.true_arrivals,
     }
     with gzip.open(path, "wt", compresslevel=1) as output:
@@ -158,6 +148,5 @@ def read_history(path: Path) -> History:
             header["recovery_us"],
             header["true_flows"],
             header["true_epochs"],
-            [Fault(**step) for step in header["clock_steps"]],
             header["true_arrivals"],
         )

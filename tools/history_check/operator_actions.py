@@ -1,9 +1,7 @@
 """Applies the events that the testbed does not know to its running cluster."""
 
-import json
 import os
 import random
-import shlex
 import socket
 import subprocess
 import threading
@@ -16,26 +14,11 @@ from .clients import read_clock_us
 from .history import REPLICAS_PER_SHARD, REVOCATION_DELAY_US, Fault, Operation, Row
 
 TOKEN_NAME = "analyst"
-OFFSET_FILE_NAME = "clock-offset-us"
-OFFSET_LEAD_SECONDS = 0.5  # The offset file is written this long before the node's restart.
+STEP_FILE_NAME = "clock-step-us"
+STEP_LEAD_SECONDS = 0.5  # The clock steps this long before the node's restart.
 MAX_FAULT_LAG_US = 1_000_000
 REPAIR_THREAD_COUNT = 4
 INDEX_PATTERNS = ("*address.index", "*.rollup")
-LAUNCHER = """#!/bin/bash
-if [[ -f {offset_file} ]]; then
-  set -- "${{@/#--clock-offset-us=*/--clock-offset-us=$(<{offset_file})}}"
-fi
-exec {program} "$@"
-"""
-
-
-def install_launcher(path: Path, program: Path) -> None:
-    """The testbed restarts a node from its own `path`, in that node's working directory."""
-    path.unlink()
-    path.write_text(
-        LAUNCHER.format(offset_file=OFFSET_FILE_NAME, program=shlex.quote(str(program.resolve())))
-    )
-    path.chmod(0o755)
 
 
 class Operator:
@@ -44,7 +27,6 @@ class Operator:
     def __init__(self, program: Path, cluster: Row, cleanup: ExitStack) -> None:
         self.operations: list[Operation] = []
         self.faults: list[Fault] = []
-        self.clock_steps: list[Fault] = []
         self._program = program
         self._cluster = cluster
         self._cleanup = cleanup
@@ -59,7 +41,6 @@ class Operator:
             "revoke": self._revoke_node,
             "revoke_token": self._revoke_token,
             "add_shard": self._add_shard,
-            "upload": self._upload_records,
             "flip_bits": self._flip_bits,
             "repair": self._repair_batches,
             "tear_indexes": self._tear_indexes,
@@ -68,7 +49,7 @@ class Operator:
         schedule = []
         for event in events:
             if event["kind"] == "clock_step":
-                seconds = event["at"] - OFFSET_LEAD_SECONDS
+                seconds = event["at"] - STEP_LEAD_SECONDS
                 schedule.append((seconds, self._step_clock, event))
                 schedule.append((seconds + event["duration"], self._correct_clock, event))
             elif event["kind"] in actions:
@@ -92,12 +73,10 @@ class Operator:
 
     def _step_clock(self, event: Row) -> None:
         offset_us = round(event["offset_seconds"] * 1e6)
-        (self._get_node_directory(event) / OFFSET_FILE_NAME).write_text(str(offset_us))
-        end_us = self._get_time_us(event["at"] + event["duration"]) + MAX_FAULT_LAG_US
-        self.clock_steps.append(Fault("clock_step", event["node"], read_clock_us(), end_us))
+        (self._get_node_directory(event) / STEP_FILE_NAME).write_text(str(offset_us))
 
     def _correct_clock(self, event: Row) -> None:
-        (self._get_node_directory(event) / OFFSET_FILE_NAME).unlink()
+        (self._get_node_directory(event) / STEP_FILE_NAME).unlink()
 
     def _revoke_node(self, event: Row) -> None:
         """To the other nodes, a revoked node is partitioned until it restarts with its new key."""
@@ -156,16 +135,6 @@ class Operator:
     def _publish_revision(self, event: Row) -> None:
         self._run_command("init", "--renew-certificates", f"--output={self._config_path.parent}")
         self._run_command(event["kind"], "--timeout=3", self._config_option)
-
-    def _upload_records(self, event: Row) -> None:
-        """Replayed packets keep their true times, so a router with a stepped clock records none."""
-        epoch = self._get_time_us(event["recorded_at"]) // self._cluster["epoch_us"]
-        command = [str(self._program.with_name("load_records")), "upload", str(self._config_path)]
-        output = subprocess.check_output([*command, "1", str(epoch), "1"], stdin=subprocess.DEVNULL)
-        router = tomllib.loads(self._config_path.read_text())["router"][0]["name"]
-        batch = {"router": router, "batch": "upload", "record_count": json.loads(output)["flows"]}
-        now_us = read_clock_us()
-        self.operations.append(Operation("saved", now_us, now_us, 200, batch, epoch))
 
     def _add_shard(self, event: Row) -> None:
         directory = self._config_path.parent

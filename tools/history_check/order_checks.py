@@ -143,26 +143,9 @@ def compare_with_batches(batches: list[Operation], reads: list[Operation]) -> Re
     )
 
 
-def list_batches(history: History, is_misdated: bool) -> list[Operation]:
-    """A misdated batch was saved during a clock step, before its epoch began."""
-
-    def is_early(saved: Operation) -> bool:
-        return saved.end_us < history.setup.get_start_us(saved.epoch) and any(
-            step.start_us < saved.end_us < step.end_us for step in history.clock_steps
-        )
-
-    return [saved for saved in history.list_answers("saved") if is_early(saved) == is_misdated]
-
-
 def check_saved_batches(history: History) -> Results:
     reads = history.list_answers("epochs", "router_totals")
-    return compare_with_batches(list_batches(history, is_misdated=False), reads)
-
-
-def check_misdated_batches(history: History) -> Results:
-    """They stay searchable. check_true_counters detects them in any other answer."""
-    reads = history.list_answers("misdated_totals")
-    return compare_with_batches(list_batches(history, is_misdated=True), reads)
+    return compare_with_batches(history.list_answers("saved"), reads)
 
 
 def check_claimed_records(history: History) -> Results:

@@ -2,7 +2,6 @@
 
 import json
 import re
-import shutil
 import signal
 import subprocess
 import time
@@ -15,14 +14,13 @@ from pathlib import Path
 from .clients import Clients, read_clock_us
 from .followers import Followers
 from .history import Fault, History, Row, Setup
-from .operator_actions import Operator, install_launcher
+from .operator_actions import Operator
 from .prefixes import select_sample_prefix
 from .scenario import list_link_events, list_testbed_events, read_scenario, read_table
 from .scenario import write_testbed_scenario
 from .truth import read_true_arrivals, read_true_flows
 
 FILE_POLL_SECONDS = 0.05
-PROGRAM_COPY_NAME = "flowstitch"
 TRUE_EPOCH_FIELDS = ("true_byte_count", "true_flow_count", "missing_flow_count")
 DAY_US = 86_400_000_000
 RETENTION_PATTERN = re.compile(r"--retention-(days|bytes)=(\S+)")
@@ -120,7 +118,6 @@ def record_clients(
     retains_all_epochs: bool,
 ) -> tuple[History, Row]:
     cluster = wait_for_json(run_directory / "cluster.json", "start_us", testbed)
-    install_launcher(run_directory.with_name(PROGRAM_COPY_NAME), program)
     setup = build_setup(scenario, cluster)
     clients = Clients(cluster, setup)
     with ExitStack() as cleanup:
@@ -144,13 +141,10 @@ def record_clients(
             clients.read_whole_run()
         if has_dump and retains_all_epochs:
             clients.read_each_epoch("ports", "ports")
-        if operator.clock_steps:
-            parameters = "&misdated=true&format=json&group_by=router"
-            clients.read_each_epoch("misdated_totals", "records", parameters)
     log = run_directory.with_suffix(".log").read_text()
     faults = list_faults(scenario, cluster["start_us"], log) + operator.faults
     operations = clients.operations + operator.operations
-    history = History(setup, operations, faults, recovery_us, clock_steps=operator.clock_steps)
+    history = History(setup, operations, faults, recovery_us)
     return history, summary
 
 
@@ -162,12 +156,11 @@ def record_history(
     output_directory.mkdir(parents=True)
     scenario_path, run_directory = output_directory / "scenario.toml", output_directory / "run"
     write_testbed_scenario(scenario_path, scenario)
-    program_copy = Path(shutil.copy(program, output_directory / PROGRAM_COPY_NAME))
     has_dump = "--dump" in testbed_options
     needs_reference = has_dump and "--no-check" in testbed_options
     options = [option for option in testbed_options if option != "--dump" or not needs_reference]
     options.append("--keep-running")
-    with start_testbed(program_copy, scenario_path, run_directory, options) as testbed:
+    with start_testbed(program, scenario_path, run_directory, options) as testbed:
         history, summary = record_clients(
             program,
             scenario,

@@ -2,7 +2,7 @@
 
 A scenario may name several routers or collectors with `*`, and has further kinds of events:
 
-    clock_step    node, duration, offset_seconds   Restarts the node with a wrong clock.
+    clock_step    node, duration, offset_seconds   Steps its system clock, and restarts it.
     revoke        node, duration                   Revokes its key, and restarts it afterwards.
     revoke_token                                   Revokes the token of the read-only client.
     add_shard     delay_seconds                    Starts a shard. Other nodes need `kill` events.
@@ -10,7 +10,6 @@ A scenario may name several routers or collectors with `*`, and has further kind
     repair        node                             Reads all its rows, which finds the flipped bits.
     tear_indexes  node                             Truncates index files, as a crash can.
     publish                                        Renews all certificates in a new revision.
-    upload        recorded_at                      Saves a batch with the build's `load_records`.
 """
 
 import csv
@@ -23,7 +22,7 @@ from pathlib import Path
 from .history import REPLICAS_PER_SHARD, Row
 
 RESTART_SECONDS = 0.2
-OPERATOR_KINDS = "revoke_token add_shard upload flip_bits repair tear_indexes publish".split()
+OPERATOR_KINDS = "revoke_token add_shard flip_bits repair tear_indexes publish".split()
 
 
 def read_table(path: str) -> list[Row]:

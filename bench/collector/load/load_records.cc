@@ -54,7 +54,7 @@ std::vector<UploadObject> make_batches(const Deployment& deployment, const Workl
   std::vector<UploadObject> batches;
   for (uint16_t shard = 0; shard < deployment.get_shard_count(); ++shard) {
     const BatchInfo info{.epoch = workload.epoch,
-                         .incarnation = 1,
+                         .incarnation = workload.seed,
                          .sequence = shard,
                          .router = router,
                          .shard = shard};

@@ -74,7 +74,6 @@ EpochListing EpochFollower::list_open_epochs() {
 // not even the last ended one is served.
 std::optional<int64_t> EpochFollower::find_served_start_us() {
   const EpochListing timing = source_.list_epochs({.parameters = {{"from", "now"}}});
-  if (timing.epoch_us == 0) return std::nullopt;
   const auto last = static_cast<Epoch>(source_.fetch_time_us() / timing.epoch_us) - 1;
   const auto refused = static_cast<Epoch>(*state_.get_open_start_us() / timing.epoch_us);
   if (refused >= last) return std::nullopt;
@@ -118,7 +117,7 @@ void EpochFollower::poll_epochs(int64_t now_us, const EpochHandler& handle_epoch
       state_.mark_processed(epoch.start_us, "");
       // An epoch whose revision has just changed is probably still being uploaded.
       if (options_.is_continuous && std::ranges::count(previous_epochs, epoch) == 0) break;
-      if (!prepare_output(epoch)) continue;
+      save_recording(epoch);
       handle_epoch(epoch);
       state_.set_record_count(epoch.start_us, epoch.record_count);
       state_.mark_processed(epoch.start_us, epoch.revision);
@@ -136,8 +135,10 @@ void EpochFollower::poll_epochs(int64_t now_us, const EpochHandler& handle_epoch
     first -= std::min<Epoch>(first - kFirstTimedEpoch, kMaxCountedEpochCount);
     const EpochRange range{first, epochs.back().epoch};
     const EpochListing counted = source_.list_epochs(make_period_request(range));
-    if (const auto misdated = list_recordings(source_, range, /*is_misdated=*/true)) {
-      has_reopened = reopen_misdated_epochs(*misdated);
+    for (const EpochRevision& epoch : counted.epochs) {
+      const OutputRecording output = state_.get_recording(epoch.start_us);
+      if (output.id.empty() || output.revision == epoch.revision) continue;
+      has_reopened |= reopen_replaced_epochs(list_recordings(source_, {epoch.epoch, epoch.epoch}));
     }
     report_late_records(counted.epochs);
   } catch (const UnavailableError& error) {
@@ -146,46 +147,37 @@ void EpochFollower::poll_epochs(int64_t now_us, const EpochHandler& handle_epoch
   if (has_reopened) poll_epochs(now_us, handle_epoch);
 }
 
-// Saves which records are about to be output. Returns false if the epoch has become final instead.
-bool EpochFollower::prepare_output(const EpochRevision& epoch) {
-  const auto served = list_recordings(source_, {epoch.epoch, epoch.epoch}, /*is_misdated=*/false);
+// Saves which records are about to be output.
+void EpochFollower::save_recording(const EpochRevision& epoch) {
   // An export also reads the log of the next epoch.
-  const auto misdated =
-      list_recordings(source_, {epoch.epoch, epoch.epoch + 1}, /*is_misdated=*/true);
-  if (misdated) reopen_misdated_epochs(*misdated);
-  OutputRecording recording{.replaced_count = state_.get_recording(epoch.start_us).replaced_count};
-  if (served && misdated) {
-    const auto entry = std::ranges::find(*misdated, epoch.epoch, &EpochRevision::epoch);
-    const uint64_t misdated_count = entry == misdated->end() ? 0 : entry->record_count;
-    // The collectors serve records again that were output before the epoch was reopened.
-    if (misdated_count < recording.replaced_count) {
-      state_.finalize_epoch(epoch.start_us);
-      return false;
-    }
-    if (!served->empty() && !served->front().recording_ids.empty()) {
-      recording.id = served->front().recording_ids.front();
-      recording.stored_count = served->front().record_count + misdated_count;
-    }
-  }
-  state_.set_recording(epoch.start_us, recording);
-  return true;
+  const EpochListing listing = list_recordings(source_, {epoch.epoch, epoch.epoch + 1});
+  reopen_replaced_epochs(listing);
+  const auto entry = std::ranges::find(listing.epochs, epoch.epoch, &EpochRevision::epoch);
+  if (entry == listing.epochs.end() || entry->recording_ids.empty()) return;
+  state_.set_recording(epoch.start_us, {entry->recording_ids.front(), entry->revision});
 }
 
-// An epoch that was output while the clocks were ahead is recorded again when its time comes. The
-// count alone does not show that, because a clock that steps back adds misdated records too.
-bool EpochFollower::reopen_misdated_epochs(const std::vector<EpochRevision>& misdated_epochs) {
+// After `reset-clock`, an epoch that was output under a wrong time is recorded again. Its router
+// then has another recording in place of the one that was output.
+bool EpochFollower::reopen_replaced_epochs(const EpochListing& listing) {
   bool has_reopened = false;
-  for (const EpochRevision& epoch : misdated_epochs) {
-    const OutputRecording output = state_.get_recording(epoch.start_us);
-    if (epoch.record_count < output.stored_count ||
-        std::ranges::count(epoch.recording_ids, output.id) == 0) {
+  for (const EpochRevision& epoch : listing.epochs) {
+    const std::string output_id = state_.get_recording(epoch.start_us).id;
+    if (output_id.empty()) continue;
+    const auto has_same_router = [&](const std::string& id) {
+      return id.starts_with(output_id.substr(0, output_id.find('-') + 1));
+    };
+    if (epoch.epoch <= listing.last_expired_epoch ||
+        std::ranges::count(epoch.recording_ids, output_id) > 0 ||
+        std::ranges::none_of(epoch.recording_ids, has_same_router)) {
+      state_.set_recording(epoch.start_us, {output_id, epoch.revision});
       continue;
     }
     log_warning(
-        "a wrong clock dated the flows that were output for epoch {0} ({1}), and its real flows "
-        "follow; query --misdated --epoch {0} lists the former",
+        "a wrong clock dated the flows that were output for epoch {} ({}), and its real flows "
+        "follow",
         epoch.epoch, format_time(epoch.start_us));
-    state_.reopen_misdated_epoch(epoch.start_us, epoch.record_count);
+    state_.reopen_replaced_epoch(epoch.start_us);
     has_reopened = true;
   }
   return has_reopened;

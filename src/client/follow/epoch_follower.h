@@ -37,8 +37,8 @@ class EpochFollower {
   EpochListing list_open_epochs();
   std::optional<int64_t> find_served_start_us();
   void report_expiry(const EpochListing& listing);
-  bool prepare_output(const EpochRevision& epoch);
-  bool reopen_misdated_epochs(const std::vector<EpochRevision>& misdated_epochs);
+  void save_recording(const EpochRevision& epoch);
+  bool reopen_replaced_epochs(const EpochListing& listing);
   void finalize_complete_epochs(const std::vector<EpochRevision>& epochs);
   void report_late_records(const std::vector<EpochRevision>& epochs);
 

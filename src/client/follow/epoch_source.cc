@@ -1,7 +1,5 @@
 #include "client/follow/epoch_source.h"
 
-#include <algorithm>
-#include <cstdlib>
 #include <nlohmann/json.hpp>
 
 #include "client/api/query_client.h"
@@ -9,11 +7,6 @@
 #include "common/base/log.h"
 
 namespace flowstitch::client {
-namespace {
-
-constexpr int64_t kMaxTrustedClockOffsetUs = 10 * kSecondUs;
-
-}  // namespace
 
 ApiRequest make_period_request(const EpochRange& range) {
   ApiRequest request;
@@ -21,17 +14,10 @@ ApiRequest make_period_request(const EpochRange& range) {
   return request;
 }
 
-std::optional<std::vector<EpochRevision>> list_recordings(EpochSource& source,
-                                                          const EpochRange& range,
-                                                          bool is_misdated) {
+EpochListing list_recordings(EpochSource& source, const EpochRange& range) {
   ApiRequest request = make_period_request(range);
   request.parameters.emplace("recordings", "true");
-  if (is_misdated) request.parameters.emplace("misdated", "true");
-  try {
-    return source.list_epochs(request).epochs;
-  } catch (const InputError&) {
-    return std::nullopt;
-  }
+  return source.list_epochs(request);
 }
 
 bool has_expired(EpochSource& source, Epoch epoch) {
@@ -45,20 +31,8 @@ void report_expired_epochs(const EpochListing& listing, std::string_view period_
       period_start, format_time(listing.get_start_us(listing.last_expired_epoch.value() + 1)));
 }
 
-// If this host and one collector disagree, the median of all their clocks decides. Of two equally
-// supported times, the earlier one omits no flow.
 int64_t ApiEpochSource::fetch_time_us() {
-  const int64_t time_us =
-      nlohmann::json::parse(client_.fetch({.path = "/v1/replica"})).at("time_us");
-  if (std::abs(time_us - read_clock_us()) <= kMaxTrustedClockOffsetUs) return time_us;
-  std::vector times_us = {read_clock_us()};
-  const auto status = nlohmann::json::parse(
-      client_.fetch({.path = "/v1/status", .parameters = {{"replicas", "true"}}}));
-  for (const auto& replica : status.at("replicas")) {
-    if (replica.contains("time_us")) times_us.push_back(replica.at("time_us"));
-  }
-  std::ranges::sort(times_us);
-  return times_us[(times_us.size() - 1) / 2];
+  return nlohmann::json::parse(client_.fetch({.path = "/v1/replica"})).at("time_us");
 }
 
 EpochListing ApiEpochSource::list_epochs(const ApiRequest& period) {
@@ -70,17 +44,16 @@ EpochListing ApiEpochSource::list_epochs(const ApiRequest& period) {
                               epoch.at("record_count"),
                               epoch.value("recording_ids", std::vector<std::string>())});
   }
-  const auto expired = response.value("last_expired_epoch", nlohmann::json());
+  const auto& expired = response.at("last_expired_epoch");
   if (!expired.is_null()) listing.last_expired_epoch = expired.get<Epoch>();
-  listing.epoch_us = response.value("epoch_us", listing.epoch_us);
+  listing.epoch_us = response.at("epoch_us");
   return listing;
 }
 
 bool ApiEpochSource::is_complete(const EpochRange& range) {
   ApiRequest request = make_period_request(range);
   request.path = "/v1/coverage";
-  // Collectors of release 0.4.0 omit the field.
-  return nlohmann::json::parse(client_.fetch(request)).value("is_complete", false);
+  return nlohmann::json::parse(client_.fetch(request)).at("is_complete");
 }
 
 void ApiEpochSource::read_flows(Epoch epoch, const FlowRowHandler& handle_rows) {

@@ -23,7 +23,6 @@ struct EpochRevision {
   bool operator==(const EpochRevision&) const = default;
 };
 
-// Collectors up to release 0.5.0 state only `epochs`.
 struct EpochListing {
   std::vector<EpochRevision> epochs;  // Those that have data, ascending.
   // The last epoch of the period that a shard has deleted. Up to it, `epochs` lack flows.
@@ -38,7 +37,7 @@ class EpochSource {
  public:
   virtual ~EpochSource() = default;
 
-  // The time on the collectors' clocks.
+  // The collectors' admitted time.
   virtual int64_t fetch_time_us() = 0;
   // `period` has the parameters of /v1/epochs.
   virtual EpochListing list_epochs(const ApiRequest& period) = 0;
@@ -51,11 +50,8 @@ class EpochSource {
 
 ApiRequest make_period_request(const EpochRange& range);
 
-// Lists the epochs' served or misdated records, with the ids of the router processes that saved
-// them. Empty if a collector of release 0.5.0 refuses the request.
-std::optional<std::vector<EpochRevision>> list_recordings(EpochSource& source,
-                                                          const EpochRange& range,
-                                                          bool is_misdated);
+// Lists the epochs with the ids of the router processes that saved their records.
+EpochListing list_recordings(EpochSource& source, const EpochRange& range);
 
 // Call it after reading the epoch: if it returns true, absent flows were deleted and not revised.
 bool has_expired(EpochSource& source, Epoch epoch);

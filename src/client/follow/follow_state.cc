@@ -11,14 +11,14 @@
 namespace flowstitch::client {
 namespace {
 
-constexpr int kFormatVersion = 3;  // Of state.json and the files beside it.
+constexpr int kFormatVersion = 4;  // Of state.json and the files beside it.
 constexpr const char* kFinalRevision = "final";
 constexpr const char* kStateFileName = "/state.json";
 constexpr int64_t kMinSkippedPeriodUs = 3600 * kSecondUs;
 
 }  // namespace
 
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(OutputRecording, id, stored_count, replaced_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OutputRecording, id, revision)
 
 FollowState::FollowState(std::string directory, std::string command)
     : directory_(std::move(directory)), command_(std::move(command)) {
@@ -193,12 +193,12 @@ void FollowState::reopen_empty_epochs(int64_t time_us) {
   save_state();
 }
 
-void FollowState::reopen_misdated_epoch(int64_t start_us, uint64_t misdated_count) {
+void FollowState::reopen_replaced_epoch(int64_t start_us) {
   // A query keeps its log, to print those rows as removed.
   if (command_ == "export" && has_log(start_us)) replace_log(start_us, "");
   reopen_empty_epochs(start_us);
   reopen_empty_epochs(start_us - 1);  // The period that the clocks had skipped.
-  recordings_[start_us] = {.replaced_count = misdated_count};
+  recordings_.erase(start_us);
   record_counts_[start_us] = 0;
   revisions_[start_us] = "";
   save_state();

@@ -14,11 +14,10 @@ namespace flowstitch::client {
 // The state holds the record counts of the open epochs, and of this many before them.
 inline constexpr size_t kMaxCountedEpochCount = 1500;
 
-// Identifies the records of an epoch that were output, in case they turn out to be misdated.
+// Identifies the records of an epoch that were output, in case a wrong clock dated them.
 struct OutputRecording {
-  std::string id;               // Of one of their recordings. Empty if unknown.
-  uint64_t stored_count = 0;    // Of the epoch's records at that time, including misdated ones.
-  uint64_t replaced_count = 0;  // Of the misdated records when the epoch was last reopened.
+  std::string id;        // Of one of their recordings. Empty if unknown.
+  std::string revision;  // Of the epoch, when that recording was last found not to be replaced.
 };
 
 // The progress of an export or a followed query, in a directory that one process uses at a time. An
@@ -70,8 +69,8 @@ class FollowState {
   // If `time_us` is final, reopens the epochs without output from the last one with output before
   // it.
   void reopen_empty_epochs(int64_t time_us);
-  // Treats the epoch as new, because all that was output is among its `misdated_count` records.
-  void reopen_misdated_epoch(int64_t start_us, uint64_t misdated_count);
+  // Treats the epoch as new, because the collectors no longer serve what was output.
+  void reopen_replaced_epoch(int64_t start_us);
 
  private:
   using Period = std::pair<int64_t, int64_t>;  // The starts of two epochs.

@@ -218,8 +218,10 @@ ApiResponse serve_status(const ApiContext& context, const StatusSources& sources
           replica["clock_offset_us"];
     }
   }
+  ClockOffsets errors = sources.clock_agreement.list_system_offsets_us();
+  errors.merge(find_clock_errors(deployment.timing, offsets));
   Json& clock_errors = status["clock_errors"] = Json::array();
-  for (const auto& [node, offset_us] : find_clock_errors(deployment.timing, offsets)) {
+  for (const auto& [node, offset_us] : errors) {
     if (!deployment.parse_node_id(format_node_id(node))) continue;
     clock_errors.push_back({{"node", deployment.get_node_name(node)}, {"offset_us", offset_us}});
   }

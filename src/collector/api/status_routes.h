@@ -5,6 +5,7 @@
 #include "collector/api/timeline_routes.h"
 #include "collector/replication/replica_health.h"
 #include "collector/versions/version_service.h"
+#include "common/clock/clock_agreement.h"
 
 namespace flowstitch::collector {
 
@@ -16,6 +17,7 @@ struct StatusSources {
   std::function<std::string(uint16_t collector_index)> fetch_replica_status;
   const RevisionServer& revisions;
   const Timeline& timeline;
+  const ClockAgreement& clock_agreement;
 };
 
 // /healthz, /v1/status, /v1/replica and /v1/versions.

@@ -67,18 +67,13 @@ ApiResponse format_statements(BillingService& service, const StatementRequest& s
   return format_bills(*bills, selection.customer, format);
 }
 
-ApiRoute make_statement_route(const ApiContext& context, BillingService& service,
-                              const PeerClocks& clocks) {
-  const auto handle = [&, clocks](const ApiRequest& request) {
+ApiRoute make_statement_route(const ApiContext& context, BillingService& service) {
+  const auto handle = [&](const ApiRequest& request) {
     const TableFormat format = parse_table_format(request);
     const Timing& timing = context.deployment.timing;
     const int64_t now_us = context.get_time_us();
     const StatementRequest selection{resolve_period(request, service, timing, now_us),
                                      request.get_text("customer"), request.get_flag("intervals")};
-    if (selection.range.last + 1 >= timing.get_epoch(now_us) &&
-        now_us < clocks.get_passed_time_us()) {
-      check_clock(context, clocks);  // A slow clock may have truncated the period.
-    }
     ApiResponse response = format_statements(service, selection, format, request.cancellation);
     const EpochRange& range = selection.range;
     response.headers = {{"Flowstitch-First-Epoch", std::to_string(range.first)},
@@ -98,9 +93,8 @@ ApiRoute make_statement_route(const ApiContext& context, BillingService& service
        .is_bulk = true});
 }
 
-ApiRoute make_close_route(const ApiContext& context, BillingService& service,
-                          const PeerClocks& clocks) {
-  const auto handle = [&, clocks](const ApiRequest& request) -> ApiResponse {
+ApiRoute make_close_route(const ApiContext& context, BillingService& service) {
+  const auto handle = [&](const ApiRequest& request) -> ApiResponse {
     if (context.get_local_shard() != kRegistryShard)
       return {context.fetch_from_shard(kRegistryShard, request)};
     const Timing& timing = context.deployment.timing;
@@ -112,7 +106,6 @@ ApiRoute make_close_route(const ApiContext& context, BillingService& service,
                        kClosingDelayEpochCount);
     }
     const auto check_period = [&] {
-      check_clock(context, clocks);
       if (!request.get_flag("allow_incomplete"))
         check_period_complete(service, timing, range, request.cancellation);
     };
@@ -231,7 +224,7 @@ RegistrationRequest parse_registration_request(const ApiRequest& request) {
 }
 
 ApiResponse handle_registration(const ApiContext& context, BillingService& service,
-                                const PeerClocks& clocks, const ApiRequest& request) {
+                                const ApiRequest& request) {
   if (context.get_local_shard() != kRegistryShard) {
     return {forward_registration(context, service, request)};
   }
@@ -253,7 +246,6 @@ ApiResponse handle_registration(const ApiContext& context, BillingService& servi
       request.body, {request.get_text("file_name").value_or("registration"),
                      request.get_flag("withdraw"), get_default_from_us(context.get_time_us()),
                      context.deployment.get_router_names(), is_customer});
-  if (table.uses_present_time || mode.replaces_list) check_clock(context, clocks);
   nlohmann::ordered_json result{{"prefix_count", table.registration.prefix_assignments_size()},
                                 {"port_count", table.registration.port_assignments_size()}};
   if (const auto ports = list_unknown_ports(context, table.registration); !ports.empty()) {
@@ -269,8 +261,7 @@ ApiResponse handle_registration(const ApiContext& context, BillingService& servi
   return {format_json(result) + "\n"};
 }
 
-ApiRoute make_register_route(const ApiContext& context, BillingService& service,
-                             const PeerClocks& clocks) {
+ApiRoute make_register_route(const ApiContext& context, BillingService& service) {
   return {
       .method = "POST",
       .path = "/v1/customers",
@@ -286,9 +277,7 @@ ApiRoute make_register_route(const ApiContext& context, BillingService& service,
                       "Refuse the table unless /v1/customers/version has this value", "integer"},
                      {"file_name", "Names the table in error messages"}},
       .handle =
-          [&, clocks](const ApiRequest& request) {
-            return handle_registration(context, service, clocks, request);
-          },
+          [&](const ApiRequest& request) { return handle_registration(context, service, request); },
       .response_description =
           "prefix_count, port_count, changed_count and ignored_columns, once two replicas have "
           "saved all rows",
@@ -352,14 +341,13 @@ ApiRoutes make_shard_routes(const ApiContext& context, BillingService& service) 
 
 }  // namespace
 
-ApiRoutes make_billing_routes(const ApiContext& context, BillingService& service,
-                              const PeerClocks& clocks) {
+ApiRoutes make_billing_routes(const ApiContext& context, BillingService& service) {
   ApiRoutes routes = make_shard_routes(context, service);
   routes.push_back(make_list_route(context, service));
   routes.push_back(make_version_route(service));
-  routes.push_back(make_register_route(context, service, clocks));
-  routes.push_back(make_statement_route(context, service, clocks));
-  routes.push_back(make_close_route(context, service, clocks));
+  routes.push_back(make_register_route(context, service));
+  routes.push_back(make_statement_route(context, service));
+  routes.push_back(make_close_route(context, service));
   return routes;
 }
 

@@ -199,7 +199,6 @@ class RegistrationParser {
     }
     assignment.set_from_us(get_time_us(row, kFromColumn).value_or(options_.now_us));
     assignment.set_is_undated(!row.has_value(kFromColumn));
-    uses_present_time_ |= assignment.is_undated();
     assignment.set_to_us(get_time_us(row, kToColumn).value_or(kOpenEndUs));
     if (assignment.to_us() <= 0) {
       throw InputError("to ({}) is not after 1970-01-01; leave it empty for no end",
@@ -219,8 +218,6 @@ class RegistrationParser {
     }
   }
 
-  bool uses_present_time() const { return uses_present_time_; }
-
   pb::Registration take_registration() {
     if (row_count_ == 0) throw InputError("{} has no rows", options_.file_name);
     registration_.set_format_version(kBillingFormatVersion);
@@ -238,8 +235,6 @@ class RegistrationParser {
       throw InputError("to ({0}) is a duration; write a date, or -{0} for a time in the past",
                        text);
     }
-    uses_present_time_ |=
-        text == "now" || try_parse_duration_us(text.substr(text.starts_with('-') ? 1 : 0));
     const int64_t time_us = parse_time_us(text, options_.now_us);
     // Databases write a date such as 9999-12-31 for a contract without an end.
     if (column == kToColumn && time_us == kMaxUnixSeconds * kSecondUs) return std::nullopt;
@@ -265,7 +260,6 @@ class RegistrationParser {
   const RouterIndex routers_;
   pb::Registration registration_;
   size_t row_count_ = 0;
-  bool uses_present_time_ = false;
   std::optional<std::string> ignored_date_column_;
   std::optional<std::string> possible_date_column_;  // Set whenever ignored_date_column_ is.
   std::map<ResourceId, std::map<int64_t, int64_t>> periods_;  // Ends by start; they do not overlap.
@@ -291,7 +285,7 @@ RegistrationTable parse_registration_table(std::string_view text,
   std::vector<std::string> ignored_columns = parse_table(
       text, options.file_name, schema, std::bind_front(&RegistrationParser::add_row, &parser));
   check_ignored_lines(text, basis, schema, options);
-  return {parser.take_registration(), std::move(ignored_columns), parser.uses_present_time()};
+  return {parser.take_registration(), std::move(ignored_columns)};
 }
 
 }  // namespace flowstitch::collector

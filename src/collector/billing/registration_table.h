@@ -22,7 +22,6 @@ struct RegistrationOptions {
 struct RegistrationTable {
   pb::Registration registration;
   std::vector<std::string> ignored_columns;
-  bool uses_present_time = false;  // A time of a row depends on RegistrationOptions::now_us.
 };
 
 // Parses a table of customer and prefix, or of customer, router and port, each optionally with from

@@ -34,16 +34,17 @@ std::string select_witness_id(const EpochSnapshot& snapshot) {
 }
 
 // Retention deletes whole epochs. So an epoch that still has the witness, even as a misdated
-// object, has all inputs of `saved`. Otherwise a late upload or a wrong clock has recreated the
-// epoch.
-bool is_other_recording(const TotalsHeader& saved, const EpochSnapshot& snapshot) {
-  if (saved.witness_id.empty()) return false;
+// object, has all inputs of `saved`. No other recording of the epoch replaces its totals.
+bool has_inputs_of(const TotalsHeader& saved, const EpochSnapshot& snapshot) {
+  if (snapshot.objects.size() < saved.object_count) return false;
+  if (saved.witness_id.empty()) return true;
   const ObjectId witness = decode_object_id(saved.witness_id);
-  return std::ranges::count(snapshot.objects, witness, &StoredObject::id) == 0 &&
-         !read_misdated_ids(snapshot).contains(witness);
+  return std::ranges::count(snapshot.objects, witness, &StoredObject::id) > 0 ||
+         read_misdated_ids(snapshot).contains(witness);
 }
 
-// No object tells which recording had the right clocks, so the totals bound no true byte count.
+// Release 0.6.0 let a second recording replace totals. Either may have had the wrong clocks, so the
+// totals bound no true byte count.
 void mark_other_recording(pb::EpochTotals& totals) {
   totals.set_replaces_other_recording(true);
   totals.set_min_coverage(0);
@@ -153,47 +154,6 @@ bool TotalsUpdater::lacks_router(const TotalsHeader& saved) const {
                              });
 }
 
-bool TotalsUpdater::may_replace_totals(const TotalsHeader& saved, const EpochSnapshot& snapshot) {
-  if (snapshot.objects.size() < saved.object_count) return false;
-  return !is_other_recording(saved, snapshot) ||
-         (!begins_within_saved_totals(saved.epoch) && outlasts_saved_totals(saved.epoch));
-}
-
-// Whether the stored recording that includes `epoch` begins directly after an epoch that only has
-// totals. Clocks that step back begin such a recording, whereas the right recording enters the
-// epochs of clocks that ran ahead from its own earlier ones.
-bool TotalsUpdater::begins_within_saved_totals(Epoch epoch) {
-  std::shared_ptr<const DayHeaders> saved;
-  while (true) {
-    --epoch;
-    if (!saved || !saved->by_epoch.contains(epoch)) saved = store_.read_day_headers(epoch);
-    const auto entry = saved->by_epoch.find(epoch);
-    if (entry == saved->by_epoch.end()) return false;
-    const std::vector<EpochDigest> stored = context_.store.list_local_epochs(epoch, epoch);
-    if (stored.empty()) return true;
-    if (stored[0].digest == entry->second.digest) return false;
-  }
-}
-
-// Whether the stored epochs continue without a hole from `first` to one that has no totals of other
-// records. The right recording outlasts one of clocks that ran ahead, whereas a recording of clocks
-// that stepped back ends when they are corrected.
-bool TotalsUpdater::outlasts_saved_totals(Epoch first) {
-  const auto epochs = context_.store.list_local_epochs(first, INT64_MAX);
-  if (epochs.empty()) return false;
-  for (const EpochRange& day :
-       split_by_day({first, first + epochs.size() - 1}, context_.deployment.timing)) {
-    const std::shared_ptr<const DayHeaders> saved = store_.read_day_headers(day.first);
-    for (Epoch epoch = day.first; epoch <= day.last; ++epoch) {
-      const EpochDigest& stored = epochs[epoch - first];
-      if (stored.epoch != epoch) return false;
-      const auto entry = saved->by_epoch.find(epoch);
-      if (entry == saved->by_epoch.end() || entry->second.digest == stored.digest) return true;
-    }
-  }
-  return false;
-}
-
 // The order of the reads matters. Objects only accumulate, so coverage that is read before the
 // flows holds for them, and digests that are read first reveal any later change.
 std::optional<pb::EpochTotals> TotalsUpdater::compute_totals(Epoch epoch, AccountTable& table,
@@ -209,7 +169,7 @@ std::optional<pb::EpochTotals> TotalsUpdater::compute_totals(Epoch epoch, Accoun
   totals.set_previous_digest(snapshots.size() == 2 ? snapshots.front()->digest : 0);
   totals.set_object_count(snapshot.objects.size());
   totals.set_witness_id(select_witness_id(snapshot));
-  if (saved != nullptr && !may_replace_totals(*saved, snapshot)) return std::nullopt;
+  if (saved != nullptr && !has_inputs_of(*saved, snapshot)) return std::nullopt;
   const bool is_unchanged =
       saved != nullptr && has_current_rules(*saved) &&
       has_same_inputs(*saved, totals.digest(), totals.previous_digest(), table);
@@ -228,8 +188,7 @@ std::optional<pb::EpochTotals> TotalsUpdater::compute_totals(Epoch epoch, Accoun
   totals.set_has_running_router(std::ranges::any_of(
       routers, [](const RouterCounters& router) { return router.counted_us > 0; }));
   if (has_port_accounts(table)) add_port_totals(routers, table, deployment.timing, totals);
-  if (saved != nullptr && (saved->replaces_other_recording || is_other_recording(*saved, snapshot)))
-    mark_other_recording(totals);
+  if (saved != nullptr && saved->replaces_other_recording) mark_other_recording(totals);
   return totals;
 }
 

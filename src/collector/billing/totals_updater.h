@@ -41,9 +41,6 @@ class TotalsUpdater {
                        AccountTable& table) const;
   bool has_current_rules(const TotalsHeader& saved) const;
   bool lacks_router(const TotalsHeader& saved) const;
-  bool may_replace_totals(const TotalsHeader& saved, const EpochSnapshot& snapshot);
-  bool begins_within_saved_totals(Epoch epoch);
-  bool outlasts_saved_totals(Epoch first);
   // Empty if `saved`, which may be null, should stay.
   std::optional<pb::EpochTotals> compute_totals(Epoch epoch, AccountTable& table,
                                                 const TotalsHeader* saved);

@@ -1,1 +1,1 @@
-add_module(MODULES collector/pipeline common/batch PACKAGES libxxhash)
+add_module(MODULES common/protocol)

@@ -1,7 +1,5 @@
 #include "collector/misdating/misdated_list.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <map>
 #include <string_view>
@@ -16,15 +14,6 @@ namespace {
 constexpr std::string_view kListHeader = "flowstitch misdated 1\n";
 
 }  // namespace
-
-StoredObject make_misdated_list(std::span<const ObjectId> ids) {
-  std::string content = std::string(kListHeader) + encode_object_ids(ids);
-  const ObjectId id{.epoch = ids.front().epoch,
-                    .kind = ObjectKind::kMisdatedList,
-                    .source = kObservedListSource,
-                    .incarnation = XXH3_64bits(content.data(), content.size())};
-  return {id, SharedBytes(std::move(content))};
-}
 
 std::set<ObjectId> read_misdated_ids(const EpochSnapshot& snapshot) {
   const auto get_kind = [](const StoredObject& object) { return object.id.kind; };

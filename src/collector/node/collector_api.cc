@@ -46,14 +46,6 @@ CoverageConfig make_coverage_config(const Deployment& deployment, uint16_t shard
           .is_edge_router = is_edge_router};
 }
 
-// Periods end with the last ended epoch, so a clock that is behind both peers' would hide epochs.
-int64_t read_api_time_us(const NodeRuntime& runtime,
-                         const std::function<ReplicaHealth()>& get_replica_health) {
-  const ReplicaHealth health = get_replica_health();
-  const bool has_both_peers = health.reachable_peer_count == kReplicaCount - 1;
-  return std::max(runtime.get_time_us(), has_both_peers ? health.open_epoch_start_us : 0);
-}
-
 std::vector<IndexBuilder> make_index_builders(const ApiContext& context,
                                               MergeService& merge_service,
                                               AddressIndexOptions options) {
@@ -89,8 +81,7 @@ class CollectorApi final : public ApiServices {
                  environment.collector_index,
                  store_,
                  history_builder_,
-                 std::bind_front(read_api_time_us, std::cref(environment.runtime),
-                                 environment.get_replica_health),
+                 std::bind_front(&NodeRuntime::get_time_us, &environment.runtime),
                  std::bind_front(&PeerClients::call_shard, &peers_),
                  std::bind_front(&PeerClients::fetch_from_peer_replica, &peers_)},
         retention_monitor_(context_),
@@ -135,7 +126,7 @@ class CollectorApi final : public ApiServices {
     std::vector<Step> steps = {make_overlay_step(merge_service_, store_, timing, is_settled),
                                retention_monitor_.make_poll_step(),
                                make_batch_check_step(context_, periods_, retention_monitor_),
-                               billing_.make_totals_step(), environment.misdating_step};
+                               billing_.make_totals_step()};
     for (const auto& group : {coverage_steps_.make_steps(),
                               make_index_steps(store_, timing, is_settled,
                                                make_index_builders(context_, merge_service_,
@@ -149,12 +140,12 @@ class CollectorApi final : public ApiServices {
     const CoverageSources coverage_sources{
         context_, reports_, summaries_, periods_,
         std::bind_front(&RetentionMonitor::get_first_retained_epoch, &retention_monitor_)};
-    const StatusSources status_sources{environment.versions, environment.get_replica_health,
+    const StatusSources status_sources{environment.versions,
+                                       environment.get_replica_health,
                                        std::bind_front(&PeerClients::fetch_replica_status, &peers_),
-                                       environment.revisions, timeline_};
-    const PeerClocks peer_clocks{
-        status_sources.fetch_replica_status,
-        [get_health = environment.get_replica_health] { return get_health().open_epoch_start_us; }};
+                                       environment.revisions,
+                                       timeline_,
+                                       environment.clock_agreement};
     const std::vector<ApiRoutes> route_groups = {
         refuse_epochs_before_shard(context_, make_coverage_routes(coverage_sources)),
         make_status_routes(context_, status_sources),
@@ -164,7 +155,7 @@ class CollectorApi final : public ApiServices {
         make_coverage_peer_routes(context_, merge_service_, periods_),
         misdated_queries_.take_flagged_requests(
             make_query_routes(context_, coverage_, merge_service_)),
-        make_billing_routes(context_, billing_, peer_clocks),
+        make_billing_routes(context_, billing_),
         refuse_epochs_before_shard(context_, make_capacity_routes(context_),
                                    kDefaultCapacityEpochCount),
     };

@@ -7,6 +7,7 @@
 #include "collector/index/address_index.h"
 #include "collector/pipeline/arrival_notifier.h"
 #include "collector/pipeline/step.h"
+#include "common/clock/clock_agreement.h"
 #include "common/net/node_runtime.h"
 
 namespace flowstitch::collector {
@@ -22,7 +23,7 @@ struct ApiEnvironment {
   const VersionService& versions;
   RevisionServer& revisions;
   std::function<ReplicaHealth()> get_replica_health;
-  Step misdating_step;
+  const ClockAgreement& clock_agreement;
   AddressIndexOptions address_index;
   const Timeline& timeline;
   std::function<void(Phase, Epoch, bool is_complete)> record_phase;  // Thread-safe. See PhaseTimer.

@@ -6,7 +6,7 @@
 #include <filesystem>
 
 #include "collector/api/shard_retention.h"
-#include "collector/misdating/misdating_detector.h"
+#include "collector/misdating/store_view.h"
 #include "collector/node/api_host.h"
 #include "collector/node/shard_confirmation.h"
 #include "collector/node/stored_revision.h"
@@ -16,6 +16,7 @@
 #include "common/base/log.h"
 #include "common/base/memory_limit.h"
 #include "common/base/parallel.h"
+#include "common/net/node_clock.h"
 #include "common/net/worker_executor.h"
 #include "common/revision/follower.h"
 #include "common/revision/server.h"
@@ -56,11 +57,6 @@ ReplicaHealth read_health(const Replica& replica, const MonitoredDisk& disk) {
   return health;
 }
 
-// Returns 0 unless a peer's clock has been compared with this replica's.
-Epoch get_shard_open_epoch(const Timing& timing, const ReplicaHealth& health) {
-  return health.reachable_peer_count == 0 ? 0 : timing.get_epoch(health.open_epoch_start_us);
-}
-
 }  // namespace
 
 void run_collector(const CollectorNodeOptions& options) {
@@ -76,6 +72,7 @@ void run_collector(const CollectorNodeOptions& options) {
   const NodeId self{Role::kCollector, options.index};
   NodeRuntime runtime(deployment, self, runtime_options);
   MonitoredDisk disk(open_disk(options.node.data_directory));
+  NodeClock clock(runtime, deployment, self, options.node);
   ArrivalNotifier arrivals;
   StoreOptions store_options{thread_count, timing};
   store_options.max_pending_bytes =
@@ -103,11 +100,6 @@ void run_collector(const CollectorNodeOptions& options) {
   versions.set_shards(options.index, deployment.get_shard_layout());
   StoreView dated_store(store, Dating::kCorrect);
   StoreView misdated_store(store, Dating::kMisdated);
-  MisdatingDetector misdating_detector(
-      store, [&](Epoch epoch) { return local_store.read_inventory(epoch).second; },
-      options.node.data_directory + "/arrivals");
-  const Step misdating_step = misdating_detector.make_step(
-      timing, [&] { return get_shard_open_epoch(timing, replica.get_health()); });
   RevisionServer revisions(deployment, self, options.node.data_directory, runtime.get_transport());
   ShardConfirmation shard_confirmation(options.index, first_shard_epoch, revisions, replica);
   Timeline timeline(timing);
@@ -132,7 +124,7 @@ void run_collector(const CollectorNodeOptions& options) {
       loaded,
       ApiEnvironment{options.index, runtime, dated_store, misdated_store, arrivals, versions,
                      revisions, std::bind_front(read_health, std::cref(replica), std::cref(disk)),
-                     misdating_step, options.address_index, timeline, record_phase});
+                     clock.get_agreement(), options.address_index, timeline, record_phase});
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     // The replica refuses reads once a shard that it lacks is in use, which protects the services.
     if (!api->apply_deployment(next)) return false;
@@ -142,13 +134,16 @@ void run_collector(const CollectorNodeOptions& options) {
     return true;
   };
   RevisionFollower follower(loaded, self, runtime, apply_deployment, &revisions);
+  // The API and the revisions are served meanwhile, but nothing is read from a quorum or written.
+  if (!clock.wait_for_admission({&*api, &revisions, &follower})) return;
   runtime.post_task([&] { store.open(); });
-  runtime.run({&replica, &versions, &*api, &revisions, &follower, &shard_confirmation, &timeline},
+  runtime.run({&clock.get_agreement(), &replica, &versions, &*api, &revisions, &follower,
+               &shard_confirmation, &timeline},
               kCollectorTickUs);
 
   store.close();
   replica.start_handover([&] { runtime.stop(); });
-  runtime.run({&replica}, kCollectorTickUs);
+  runtime.run({&clock.get_agreement(), &replica}, kCollectorTickUs);
 }
 
 }  // namespace flowstitch::collector

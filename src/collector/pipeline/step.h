@@ -16,7 +16,6 @@ namespace flowstitch::collector {
 enum class Worker {
   kReport,
   kMerge,
-  kMisdating,
   kByteCount,  // This worker and the next wait for other shards.
   kRetention,
   kSummary,  // This worker and the later ones have a lower priority than queries.
@@ -24,9 +23,9 @@ enum class Worker {
   kIndex,
 };
 
-inline constexpr std::array kWorkers = {Worker::kReport,    Worker::kMerge,     Worker::kMisdating,
-                                        Worker::kByteCount, Worker::kRetention, Worker::kSummary,
-                                        Worker::kTotals,    Worker::kIndex};
+inline constexpr std::array kWorkers = {Worker::kReport,    Worker::kMerge,   Worker::kByteCount,
+                                        Worker::kRetention, Worker::kSummary, Worker::kTotals,
+                                        Worker::kIndex};
 
 // One run of a step, for the epochs [first, last]. They may have no objects.
 struct StepTask {

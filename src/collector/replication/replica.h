@@ -98,7 +98,7 @@ class Replica final : public StateMachine {
   void request_deferred_uploads(int64_t now_us);
   void send_acknowledgements();
   void send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status,
-                         uint16_t expected_shard_count = 0, bool is_future_epoch = false);
+                         uint16_t expected_shard_count = 0);
 
   void handle_replication(int64_t now_us, NodeId source, const Message& message);
   void handle_sync_request(int64_t now_us, ReplicaIndex peer, const pb::Replication& header);

@@ -56,10 +56,7 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
     throw InputError("its certificate does not allow it to write {}", format_object_id(id));
   }
   supersede_incarnation(upload.known_incarnation());
-  if (is_deferred(now_us, id)) {
-    return send_upload_reply(source, id, pb::UploadReply::DEFERRED, /*expected_shard_count=*/0,
-                             /*is_future_epoch=*/id.epoch > timing_.get_epoch(now_us));
-  }
+  if (is_deferred(now_us, id)) return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
   if (is_unserved(id.epoch, maintenance_.get_retention().get_expiry_boundary())) {
     return send_upload_reply(source, id, pb::UploadReply::REFUSED);
   }
@@ -197,7 +194,7 @@ void Replica::send_acknowledgements() {
 }
 
 void Replica::send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status,
-                                uint16_t expected_shard_count, bool is_future_epoch) {
+                                uint16_t expected_shard_count) {
   CHECK_INVARIANT(status != pb::UploadReply::DURABLE || (!writer_.is_pending(id) && !handover_),
                   "{} is acknowledged before its fsync or after the handover",
                   format_object_id(id));
@@ -205,7 +202,6 @@ void Replica::send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadRep
   reply.set_id(encode_object_id(id));
   reply.set_status(status);
   reply.set_expected_shard_count(expected_shard_count);
-  reply.set_is_future_epoch(is_future_epoch);
   for (const uint64_t incarnation : peers_.get_incarnations()) reply.add_incarnations(incarnation);
   transport_.send_message(writer, make_message(Channel::kUpload, reply));
 }

@@ -119,7 +119,9 @@ QuorumResult ReplicatedStore::wait_for_result(
   });
   std::unique_lock lock(mutex_);
   result_condition_.wait(lock, [&] { return is_closed_ || slot->has_value(); });
-  return std::move(*slot).value_or(QuorumResult{"the collector is starting or stopping"});
+  return std::move(*slot).value_or(
+      QuorumResult{"no quorum: the collector is starting or stopping, or waits for another "
+                   "collector to confirm its time"});
 }
 
 }  // namespace flowstitch::collector

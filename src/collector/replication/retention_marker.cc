@@ -10,7 +10,6 @@ namespace flowstitch::collector {
 namespace {
 
 // Both hold empty files, which even a full disk accepts.
-constexpr const char* kMarkerDirectory = "first-retained-epoch";
 constexpr const char* kLatestEpochDirectory = "latest-epoch";
 constexpr std::string_view kUndeletedPrefix = "first-undeleted-";
 constexpr std::string_view kUnexpiredPrefix = "first-unexpired-";
@@ -33,7 +32,7 @@ void replace_marker_files(Disk& disk, const char* directory, const std::set<std:
 
 RetentionMarker read_retention_marker(Disk& disk) {
   RetentionMarker marker;
-  for (const std::string& name : disk.list_directory(kMarkerDirectory)) {
+  for (const std::string& name : disk.list_directory(kRetentionMarkerDirectory)) {
     if (name.starts_with(kUnexpiredPrefix)) {
       marker.expiry_boundary =
           std::max<Epoch>(marker.expiry_boundary,
@@ -57,7 +56,7 @@ void write_retention_marker(Disk& disk, const RetentionMarker& marker) {
   if (marker.expiry_boundary > kFirstTimedEpoch) {
     names.insert(fmt::format("{}{}", kUnexpiredPrefix, marker.expiry_boundary));
   }
-  replace_marker_files(disk, kMarkerDirectory, names);
+  replace_marker_files(disk, kRetentionMarkerDirectory, names);
 }
 
 Epoch read_latest_epoch(Disk& disk) {

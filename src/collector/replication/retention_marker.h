@@ -7,6 +7,8 @@
 
 namespace flowstitch::collector {
 
+inline constexpr const char* kRetentionMarkerDirectory = "first-retained-epoch";
+
 struct RetentionMarker {
   Epoch first_retained_epoch = kFirstTimedEpoch;
   // No epoch from this one on has ever been deleted. It is the greater one only after a clock step.

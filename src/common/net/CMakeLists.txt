@@ -1,1 +1,1 @@
-add_module(MODULES common/http common/protocol PACKAGES prometheus-cpp-core openssl)
+add_module(MODULES common/clock common/http PACKAGES prometheus-cpp-core openssl)

@@ -75,14 +75,18 @@ class NodeRuntime::Implementation final : public Transport {
     if (options_.metrics_address) {
       metrics_server.emplace(*options_.metrics_address, [this] { return request_metrics(); });
     }
-    signals_.async_wait([this](ErrorCode, int) { io_context_.stop(); });
+    signals_.cancel();  // The wait of a run that stop() has ended would end the next run too.
+    signals_.async_wait([this](ErrorCode error, int) {
+      if (!error) io_context_.stop();
+    });
     deliver_tick(tick_interval_us);
     io_context_.run();
     io_context_.restart();
   }
 
   asio::io_context& get_io_context() { return io_context_; }
-  int64_t get_time_us() const { return options_.host->read_time_us(); }
+  void set_clock(std::function<int64_t()> read_time_us) { read_time_us_ = std::move(read_time_us); }
+  int64_t get_time_us() const { return read_time_us_(); }
   bool is_partitioned() const { return options_.host->is_partitioned(); }
 
  private:
@@ -135,6 +139,7 @@ class NodeRuntime::Implementation final : public Transport {
 
   const NodeId self_;
   const RuntimeOptions options_;
+  std::function<int64_t()> read_time_us_ = std::bind_front(&Host::read_time_us, options_.host);
   ConnectionThreads connection_threads_;
   asio::io_context io_context_{1};
   asio::signal_set signals_{io_context_, SIGINT, SIGTERM};
@@ -150,6 +155,10 @@ NodeRuntime::NodeRuntime(const Deployment& deployment, NodeId self, const Runtim
     : implementation_(std::make_unique<Implementation>(deployment, self, options)) {}
 
 NodeRuntime::~NodeRuntime() = default;
+
+void NodeRuntime::set_clock(std::function<int64_t()> read_time_us) {
+  implementation_->set_clock(std::move(read_time_us));
+}
 
 Transport& NodeRuntime::get_transport() { return *implementation_; }
 

@@ -26,6 +26,9 @@ class NodeRuntime {
   NodeRuntime(const Deployment& deployment, NodeId self, const RuntimeOptions& options);
   ~NodeRuntime();
 
+  // Replaces the host's clock. No other thread may be using the runtime yet.
+  void set_clock(std::function<int64_t()> read_time_us);
+
   // These three are for the event loop thread only.
   Transport& get_transport();
   // Sends `message` to every collector but this node.

@@ -20,6 +20,7 @@ enum class Channel : uint8_t {
   kStatus = 6,       // Controller to collector.
   kRevision = 7,     // Between any node and a collector, for revisions of the deployment.
   kTimeline = 8,     // Router or collector to collector.
+  kClock = 9,        // Between any node and a collector.
 };
 
 struct Message {

@@ -31,7 +31,8 @@ class Transport {
 };
 
 // Deterministic, single-threaded protocol logic. It reads no clock, starts no thread and uses no
-// unseeded randomness. `now_us` is the node's wall clock, which may be offset and may step.
+// unseeded randomness. `now_us` is the node's admitted time (common/clock): Unix time that may be
+// offset and may jump forward, but never goes back.
 class StateMachine {
  public:
   virtual ~StateMachine() = default;

@@ -1,7 +1,6 @@
 #include "common/upload/spool.h"
 
 #include <algorithm>
-#include <array>
 #include <cstdlib>
 #include <utility>
 
@@ -16,42 +15,6 @@ std::string get_group_path(Spool::GroupId id) { return fmt::format("spool/{}.obj
 
 std::string get_marker_path(Spool::GroupId id, Epoch epoch) {
   return fmt::format("spool-epochs/{}-{}", id, epoch);
-}
-
-std::string get_misdated_path(int64_t number) { return fmt::format("misdated/{}.objects", number); }
-
-// Throws Error, and then leaves only the source.
-void move_file(Disk& disk, const std::string& source_path, const std::string& target_path) {
-  try {
-    const SharedBytes file = disk.map_file(source_path);
-    disk.append_to_file(target_path, std::array{file.view()});
-    disk.sync_file(target_path);
-    disk.remove_path(source_path);
-  } catch (const Error&) {
-    disk.remove_path(target_path);
-    throw;
-  }
-  log_warning("{} is kept as {}", source_path, target_path);
-}
-
-// Keeps the file `newest_number`, whatever its size.
-void limit_misdated_files(Disk& disk, int64_t newest_number, uint64_t max_bytes) {
-  std::map<int64_t, uint64_t> sizes;  // By number.
-  uint64_t total_bytes = 0;
-  for (const std::string& name : disk.list_directory("misdated")) {
-    const int64_t number = std::strtoll(name.c_str(), nullptr, 10);
-    if (get_misdated_path(number) != "misdated/" + name) continue;
-    sizes[number] = disk.get_used_bytes(get_misdated_path(number));
-    total_bytes += sizes[number];
-  }
-  sizes.erase(newest_number);
-  for (const auto& [number, size] : sizes) {
-    if (total_bytes <= max_bytes) return;
-    log_warning("removing {}: the directory exceeds {} bytes", get_misdated_path(number),
-                max_bytes);
-    disk.remove_path(get_misdated_path(number));
-    total_bytes -= size;
-  }
 }
 
 }  // namespace
@@ -246,33 +209,6 @@ void Spool::remove_group(GroupId id) {
   remove_epoch_marker(id);
 }
 
-void Spool::mark_group_misdated(GroupId id) {
-  groups_.erase(id);
-  if (disk_ != nullptr) misdated_ids_.insert(id);
-}
-
-void Spool::move_misdated_files(int64_t now_us, uint64_t max_bytes) {
-  for (const GroupId id : std::exchange(misdated_ids_, {})) {
-    // Unlike `id`, the number is unique across processes.
-    last_copy_number_ = std::max(last_copy_number_ + 1, now_us);
-    const auto is_moved = std::make_shared<bool>(false);
-    executor_->submit_task(
-        [disk = disk_, id, number = last_copy_number_, max_bytes, is_moved] {
-          try {
-            move_file(*disk, get_group_path(id), get_misdated_path(number));
-            *is_moved = true;
-            limit_misdated_files(*disk, number, max_bytes);
-          } catch (const Error& error) {
-            log_error("{}", error.what());
-          }
-        },
-        [this, id, is_moved](int64_t) {
-          if (*is_moved || is_file_absent(id)) return remove_group(id);
-          misdated_ids_.insert(id);
-        });
-  }
-}
-
 void Spool::run_after_spooling(std::function<void()> task) {
   executor_->submit_task(
       [id = next_id_ - 1, tasks = tasks_by_unwritten_group_, task = std::move(task)] {
@@ -327,6 +263,20 @@ std::optional<Spool::GroupId> Spool::find_group_over_memory_limit(uint64_t max_b
     memory_bytes += group.size + group.objects.size() * kObjectOverheadBytes;
   }
   return memory_bytes > max_bytes ? oldest_id : std::nullopt;
+}
+
+std::vector<std::string> list_future_spool_paths(Disk& disk, Epoch open_epoch) {
+  const auto is_future = [&](const ObjectLocation& object) {
+    return object.info.id.epoch > open_epoch;
+  };
+  std::vector<std::string> paths;
+  for (const std::string& name : disk.list_directory("spool")) {
+    const SharedBytes file = disk.map_file("spool/" + name);
+    if (std::ranges::any_of(scan_object_file(file.view()).objects, is_future)) {
+      paths.push_back("spool/" + name);
+    }
+  }
+  return paths;
 }
 
 }  // namespace flowstitch

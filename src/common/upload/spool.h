@@ -35,11 +35,6 @@ class Spool {
 
   GroupId add_group(std::vector<ObjectRecord> records);
   void remove_group(GroupId id);
-  // Removes the group, and keeps its file for move_misdated_files.
-  void mark_group_misdated(GroupId id);
-  // Moves the files of those groups to the directory `misdated`, where no process reads them, and
-  // removes its oldest files beyond `max_bytes`. The next call repeats a move that fails.
-  void move_misdated_files(int64_t now_us, uint64_t max_bytes);
   // Runs `task` on the executor once the last added group is in its file, or has been removed.
   void run_after_spooling(std::function<void()> task);
   // The executor must be idle.
@@ -80,14 +75,15 @@ class Spool {
   std::optional<uint16_t> source_;
   std::map<GroupId, Group> groups_;
   std::set<GroupId> unread_ids_;
-  std::set<GroupId> misdated_ids_;
   // The file has no object of a later epoch. A marker file's name keeps each entry.
   std::map<GroupId, Epoch> last_epochs_;
   GroupId next_id_ = 0;
-  int64_t last_copy_number_ = 0;
   using GroupTasks = std::map<GroupId, std::vector<std::function<void()>>>;
   // Changed only by the executor's tasks.
   const std::shared_ptr<GroupTasks> tasks_by_unwritten_group_ = std::make_shared<GroupTasks>();
 };
+
+// The files of a stopped writer's spool that have objects of an epoch after `open_epoch`.
+std::vector<std::string> list_future_spool_paths(Disk& disk, Epoch open_epoch);
 
 }  // namespace flowstitch

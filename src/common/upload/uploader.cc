@@ -167,8 +167,7 @@ void Uploader::handle_message(int64_t now_us, NodeId source, const Message& mess
   upload.replies[source.index] = {
       reply.status() == pb::UploadReply::DURABLE ? reply.incarnations(replica) : 0,
       reply.status() == pb::UploadReply::REFUSED,
-      reply.expected_shard_count() != 0 && reply.expected_shard_count() != upload.info.shard_count,
-      reply.is_future_epoch()};
+      reply.expected_shard_count() != 0 && reply.expected_shard_count() != upload.info.shard_count};
   if (reply.status() == pb::UploadReply::MISSING || reply.status() == pb::UploadReply::DURABLE) {
     add_acceptance(upload, source.index);
   }
@@ -184,11 +183,9 @@ void Uploader::handle_message(int64_t now_us, NodeId source, const Message& mess
 }
 
 void Uploader::handle_tick(int64_t now_us) {
-  drop_misdated_groups(now_us);
   if (may_have_split_) start_next_split(now_us);
   if (has_elapsed(now_us, last_spool_load_us_, get_spool_load_interval_us(options_.timing))) {
     last_spool_load_us_ = now_us;
-    spool_.move_misdated_files(now_us, options_.max_spool_bytes);
     for (const Spool::GroupId id : spool_.load_unread_groups(options_.timing.get_epoch(now_us)))
       start_loaded_group(now_us, id);
   }
@@ -268,37 +265,11 @@ void Uploader::add_destinations(Upload& upload) {
   }
 }
 
-void Uploader::fail_uploads(int64_t now_us, Spool::GroupId group_id, std::string_view reason) {
+void Uploader::drop_group(int64_t now_us, Spool::GroupId group_id, std::string_view reason) {
   for (const ObjectLocation& object : spool_.get_groups().at(group_id).objects) {
     finish_upload(now_us, uploads_.at(object.info.id), reason);
   }
-}
-
-void Uploader::drop_group(int64_t now_us, Spool::GroupId group_id, std::string_view reason) {
-  fail_uploads(now_us, group_id, reason);
   remove_group(group_id);
-}
-
-// An object was dated by a clock that ran ahead if its epoch has not begun by the present reading
-// of that clock, nor by those of two collectors. They would soon accept it as a part of the wrong
-// period. Later epochs stay in the spool, because all of these clocks may be wrong.
-void Uploader::drop_misdated_groups(int64_t now_us) {
-  const Epoch epoch = options_.timing.get_epoch(now_us) + 2;
-  const auto is_confirmation = [](const auto& reply) { return reply.second.is_future_epoch; };
-  std::set<Spool::GroupId> group_ids;
-  for (auto entry = uploads_.lower_bound({epoch});
-       entry != uploads_.end() && entry->first.epoch == epoch; ++entry) {
-    if (entry->first.kind != ObjectKind::kFence &&
-        std::ranges::count_if(entry->second.replies, is_confirmation) >= kQuorumSize) {
-      group_ids.insert(entry->second.group_id);
-    }
-  }
-  for (const Spool::GroupId group_id : group_ids) {
-    fail_uploads(now_us, group_id, "it was dated by a clock that ran ahead");
-    forget_group(group_id);
-    spool_.mark_group_misdated(group_id);
-  }
-  if (!group_ids.empty()) spool_.move_misdated_files(now_us, options_.max_spool_bytes);
 }
 
 void Uploader::finish_group(int64_t now_us, Spool::GroupId group_id) {
@@ -529,7 +500,6 @@ void Uploader::send_upload(uint16_t collector_index, const ObjectInfo& info,
   upload.set_is_probe(!content);
   upload.set_known_incarnation(collectors_[collector_index].incarnation);
   upload.set_shard_count(info.shard_count);
-  upload.set_configured_shard_count(options_.shards.get_shard_count());
   transport_.send_message({Role::kCollector, collector_index},
                           make_message(Channel::kUpload, upload, content.value_or(SharedBytes())));
 }

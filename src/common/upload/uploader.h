@@ -78,7 +78,6 @@ class Uploader final : public StateMachine {
     uint64_t acknowledged_incarnation = 0;  // 0 without a valid acknowledgement.
     bool is_refusal = false;
     bool expects_other_shard_count = false;
-    bool is_future_epoch = false;
   };
 
   struct Upload {
@@ -113,9 +112,7 @@ class Uploader final : public StateMachine {
   void start_loaded_group(int64_t now_us, Spool::GroupId group_id);
   void start_group(int64_t now_us, Spool::GroupId group_id);
   void add_destinations(Upload& upload);
-  void fail_uploads(int64_t now_us, Spool::GroupId group_id, std::string_view reason);
   void drop_group(int64_t now_us, Spool::GroupId group_id, std::string_view reason);
-  void drop_misdated_groups(int64_t now_us);
   // Every object of the group must have a result.
   void finish_group(int64_t now_us, Spool::GroupId group_id);
   void log_read_error(Spool::GroupId group_id, std::string_view reason);

@@ -7,6 +7,7 @@
 #include "common/base/parallel.h"
 #include "common/config/revision_marker.h"
 #include "common/formats/network_files.h"
+#include "common/net/node_clock.h"
 #include "common/net/worker_executor.h"
 #include "common/revision/follower.h"
 #include "controller/etcd/gateway_client.h"
@@ -71,10 +72,17 @@ class ControllerHost {
         loaded_(load_node_deployment(options.node.config_path)),
         config_(complete_config(options.config, loaded_.deployment)),
         runtime_(loaded_.deployment, self_, options.node.runtime),
+        clock_(runtime_, loaded_.deployment, self_, options.node),
         follower_(loaded_, self_, runtime_,
                   std::bind_front(&ControllerHost::apply_deployment, this)) {}
 
   void run_until_signal() {
+    // A revision interrupts the wait.
+    while (!clock_.get_clock().is_admitted()) {
+      needs_controller_ = false;
+      if (!clock_.wait_for_admission({&follower_}) && !needs_controller_) return;
+      needs_controller_ = true;
+    }
     while (std::exchange(needs_controller_, false)) run_one_controller();
   }
 
@@ -99,7 +107,7 @@ class ControllerHost {
                                                          planner_executor,
                                                          solver_executor,
                                                          start_deadline});
-      runtime_.run({&*controller_, &follower_}, kControllerTickUs);
+      runtime_.run({&clock_.get_agreement(), &*controller_, &follower_}, kControllerTickUs);
       controller_->cancel_solves();
     } catch (const OutdatedDeploymentError& error) {
       log_error("{}; another controller must lead until a revision adds them", error.what());
@@ -107,7 +115,7 @@ class ControllerHost {
     }
     controller_->resign_leadership();
     controller_.reset();
-    if (is_outdated) runtime_.run({&follower_}, kControllerTickUs);
+    if (is_outdated) runtime_.run({&clock_.get_agreement(), &follower_}, kControllerTickUs);
   }
 
   bool apply_deployment(const LoadedDeployment& next) {
@@ -131,6 +139,7 @@ class ControllerHost {
   LoadedDeployment loaded_;
   ControllerConfig config_;
   NodeRuntime runtime_;
+  NodeClock clock_;
   RevisionFollower follower_;
   std::optional<Controller> controller_;
   std::optional<int64_t> change_us_;  // When the leader received the change that it delays.

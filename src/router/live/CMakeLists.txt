@@ -1,4 +1,4 @@
-add_module(MODULES common/formats common/protocol router/capture PACKAGES libbpf libxxhash)
+add_module(MODULES common/clock common/formats router/capture PACKAGES libbpf libxxhash)
 
 # bpf_objects.cc embeds the compiled eBPF objects. Their map definitions need -g.
 find_program(BPF_COMPILER clang REQUIRED)

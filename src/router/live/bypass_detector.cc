@@ -68,7 +68,7 @@ void BypassDetector::take_samples(int64_t now_us, bool has_change) {
     if (bucket.interface_indexes != sample.first.interface_indexes)
       bucket = std::move(sample.first);
     const uint64_t seen_count = count_seen_frames(index);
-    bucket.comparison.add_sample({now_us, read_clock_us()}, seen_count, sample.second);
+    bucket.comparison.add_sample({now_us, clock_.read_time_us()}, seen_count, sample.second);
   }
   sample_us_ = now_us;
 }

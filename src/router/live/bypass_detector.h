@@ -17,8 +17,9 @@ namespace flowstitch::router {
 class BypassDetector {
  public:
   // `ports` may be null. The referenced objects must outlive the detector.
-  BypassDetector(const CaptureProgram& program, InterfaceMonitor& monitor, PortCounters* ports)
-      : program_(program), monitor_(monitor), ports_(ports) {}
+  BypassDetector(const CaptureClock& clock, const CaptureProgram& program,
+                 InterfaceMonitor& monitor, PortCounters* ports)
+      : clock_(clock), program_(program), monitor_(monitor), ports_(ports) {}
 
   // Starts a comparison each second, and if the last one is older than `required_us`. Returns the
   // loss of a comparison that has ended.
@@ -39,6 +40,7 @@ class BypassDetector {
   void detect_xdp(const KernelInterfaces& interfaces, int64_t now_us);
   uint64_t count_seen_frames(size_t bucket_index) const;
 
+  const CaptureClock& clock_;
   const CaptureProgram& program_;
   InterfaceMonitor& monitor_;
   PortCounters* ports_;

@@ -7,7 +7,6 @@
 #include "common/base/elapsed.h"
 #include "common/base/time.h"
 #include "router/live/bypass_detector.h"
-#include "router/live/clock_origin.h"
 #include "router/live/compact_reader.h"
 #include "router/live/record_resolver.h"
 
@@ -27,11 +26,12 @@ constexpr double kCongestedRingShare = 0.25;
 class LiveSource : public PacketSource {
  public:
   explicit LiveSource(const LiveCaptureOptions& options)
-      : take_interface_update_(options.take_interface_update),
+      : clock_(options.clock),
+        take_interface_update_(options.take_interface_update),
         program_(options.buffer_kib),
         monitor_(options.interfaces, program_, options.uses_classic_tc),
         ports_(options.ports),
-        bypass_detector_(program_, monitor_, ports_.get()),
+        bypass_detector_(clock_, program_, monitor_, ports_.get()),
         links_(options.timing),
         compact_reader_(monitor_, endpoints_),
         resolver_(options.timing, monitor_, endpoints_, queue_, links_,
@@ -201,8 +201,8 @@ class LiveSource : public PacketSource {
 
   // Reports what the kernel did not queue since the previous call.
   void detect_loss(int64_t limit_us) {
-    const int64_t previous_us = std::exchange(checked_us_, read_clock_us());
-    boot_us_ = select_clock_origin_us(boot_us_, read_clock_origin_us(CLOCK_BOOTTIME));
+    const int64_t previous_us = std::exchange(checked_us_, clock_.read_time_us());
+    boot_us_ = clock_.get_origin_us();
     if (const auto map = take_interface_update_ ? take_interface_update_() : std::nullopt) {
       monitor_.set_map(*map);
       if (ports_) ports_->set_interface_map(*map);
@@ -221,10 +221,12 @@ class LiveSource : public PacketSource {
     if (!had_all_filters || kernel_drop_count_ != previous_count ||
         lost_departure_count_ != previous_departure_count) {
       add_drop({previous_us - (had_all_filters ? 0 : kKernelDelayUs),
-                std::max(previous_us, read_clock_us()) + 1, kernel_drop_count_ - previous_count});
+                std::max(previous_us, clock_.read_time_us()) + 1,
+                kernel_drop_count_ - previous_count});
     }
   }
 
+  const CaptureClock clock_;
   const std::function<std::optional<InterfaceMap>()> take_interface_update_;
   CaptureProgram program_;
   InterfaceMonitor monitor_;
@@ -240,8 +242,9 @@ class LiveSource : public PacketSource {
   double peak_ring_share_ = 0;
   bool is_reading_ = false;  // The latest read_packets call returned packets.
 
-  int64_t boot_us_ = read_clock_origin_us(CLOCK_BOOTTIME);
-  int64_t checked_us_ = read_clock_us();  // Loss in the kernel before this time has been reported.
+  int64_t boot_us_ = clock_.get_origin_us();
+  // Loss in the kernel before this time has been reported.
+  int64_t checked_us_ = clock_.read_time_us();
   int64_t watermark_us_ = 0;
   int64_t peers_confirmed_us_ = 0;
   uint64_t kernel_drop_count_ = 0;

@@ -8,6 +8,7 @@
 
 #include "common/base/time.h"
 #include "router/capture/packet_source.h"
+#include "router/live/capture_clock.h"
 #include "router/live/interface_map.h"
 
 namespace flowstitch::router {
@@ -24,6 +25,7 @@ struct LiveCaptureOptions {
   // Optional. Polled between reads. Returns a new map with the same port names, if there is one.
   std::function<std::optional<InterfaceMap>()> take_interface_update;
   Timing timing;  // Decides which packets a link's ends compare, and which ones have left late.
+  CaptureClock clock;
 };
 
 // Captures on all interfaces of the caller's network namespace, including those that appear later.

@@ -12,7 +12,6 @@
 #include "common/base/error.h"
 #include "common/base/log.h"
 #include "router/live/bpf_objects.h"
-#include "router/live/clock_origin.h"
 
 namespace flowstitch::router {
 namespace {
@@ -20,12 +19,12 @@ namespace {
 // Checks are a second apart unless the process is down or paused.
 constexpr int64_t kMaxCheckIntervalUs = 5 * kSecondUs;
 
-PortCounterState make_initial_state(const Timing& timing) {
-  const int64_t now_us = read_clock_us();
+PortCounterState make_initial_state(const Timing& timing, const CaptureClock& clock) {
+  const int64_t now_us = clock.read_time_us();
   return {kPortFormatVersion,
           read_namespace_cookie(),
           static_cast<uint64_t>(timing.epoch_us),
-          read_clock_origin_us(CLOCK_BOOTTIME),
+          clock.get_origin_us(),
           now_us,
           timing.get_epoch(now_us),
           0,
@@ -36,7 +35,7 @@ PortCounterState make_initial_state(const Timing& timing) {
 
 PortCounters::PortCounters(PortCounterOptions options)
     : options_(std::move(options)),
-      program_(options_.directory, make_initial_state(options_.timing),
+      program_(options_.directory, make_initial_state(options_.timing, options_.clock),
                {sizeof(PortHistories::History), sizeof(CounterComparison)}),
       state_(program_.get_state()),
       device_map_(program_.get_descriptor("devices"), true),
@@ -47,7 +46,7 @@ PortCounters::PortCounters(PortCounterOptions options)
       local_address_map_(program_.get_descriptor("local_addresses"), false),
       interface_name_map_(program_.get_descriptor("interface_names"), false),
       unlisted_interface_map_(program_.get_descriptor("unlisted_interfaces"), false),
-      histories_(program_, options_.timing) {
+      histories_(program_, options_.timing, options_.clock) {
   state_.router_key = options_.router_key;
   for (const PortKey& key : binding_map_.list_keys()) {
     bindings_[key] = {*binding_map_.find_value(key),
@@ -61,7 +60,7 @@ PortCounters::PortCounters(PortCounterOptions options)
     interface_names_[index] = interface_name_map_.find_value(index)->text;
   for (const PortKey& key : device_map_.list_keys())
     devices_[key].comparison = check_map_.find_value(key).value_or(CounterComparison{});
-  const int64_t now_us = read_clock_us();
+  const int64_t now_us = options_.clock.read_time_us();
   histories_.update_ports(options_.interfaces.port_names, get_first_unsaved_epoch(), now_us);
   start_check(list_kernel_interfaces(), now_us, true);
   if (has_unseen_frames()) std::this_thread::sleep_for(std::chrono::microseconds(kMaxHookDelayUs));
@@ -93,7 +92,7 @@ void PortCounters::start_check(const KernelInterfaces& interfaces, int64_t liste
     DriverCounts driver;
     driver.add_interface(interface, key.direction == kPortTransmits);
     const uint64_t seen_count = count_seen_frames(key);
-    device.comparison.add_sample({listed_us, read_clock_us()}, seen_count, driver);
+    device.comparison.add_sample({listed_us, options_.clock.read_time_us()}, seen_count, driver);
     if (key.direction == kPortReceives &&
         (has_change || !device.filter || !device.attach_error.empty()))
       maintain_filter(key, interface, device);
@@ -101,16 +100,16 @@ void PortCounters::start_check(const KernelInterfaces& interfaces, int64_t liste
   state_.checked_us = listed_us;
 }
 
-// After a step of the wall clock, the programs may have counted packets in another epoch.
+// After a change of the clock's origin, the programs may have counted packets in another epoch.
 void PortCounters::update_clock() {
   const Timing& timing = options_.timing;
-  const int64_t boot_us = read_clock_origin_us(CLOCK_BOOTTIME);
+  const int64_t boot_us = options_.clock.get_origin_us();
   const int64_t step_us = boot_us - state_.boot_us;
   if (std::abs(step_us) < kMillisecondUs) return;
   if (std::abs(step_us) <= timing.clock_error_us)
     return std::atomic_ref(state_.boot_us).store(boot_us);
   // After a step back, the epochs from now on must not add two passes through the same time.
-  const int64_t now_us = read_clock_us();
+  const int64_t now_us = options_.clock.read_time_us();
   const Epoch epoch = timing.get_epoch(now_us);
   const int64_t resume_us = step_us < 0 && histories_.has_counts(epoch)
                                 ? std::min(now_us - step_us, timing.get_end_us(epoch))
@@ -123,7 +122,7 @@ void PortCounters::update_clock() {
   }
   for (const uint64_t port_id : histories_.list_port_ids()) {
     histories_.add_gap(port_id, std::min<int64_t>(state_.checked_us, now_us),
-                       std::max(resume_us, read_clock_us() + 1));
+                       std::max(resume_us, options_.clock.read_time_us() + 1));
   }
   state_.checked_us = std::min<int64_t>(state_.checked_us, now_us);
 }
@@ -333,7 +332,7 @@ void PortCounters::finish_check() {
 }
 
 void PortCounters::add_gap_since_check(uint64_t port_id) {
-  const int64_t now_us = read_clock_us();
+  const int64_t now_us = options_.clock.read_time_us();
   const int64_t checked_us = state_.checked_us;
   histories_.add_gap(port_id, std::min(checked_us, now_us), std::max(checked_us, now_us) + 1);
 }

@@ -23,6 +23,7 @@ struct PortCounterOptions {
   Timing timing;
   bool uses_classic_tc = false;
   uint64_t router_key = 0;  // For adopt_renamed_port_counters.
+  CaptureClock clock;
 };
 
 // The kernel's counters of the named ports, which keep counting after this object is destroyed. The

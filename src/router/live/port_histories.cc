@@ -16,8 +16,9 @@ void add_traffic(const PortTraffic& part, PortTraffic& total) {
 
 }  // namespace
 
-PortHistories::PortHistories(const PortProgram& program, const Timing& timing)
+PortHistories::PortHistories(const PortProgram& program, const Timing& timing, CaptureClock clock)
     : timing_(timing),
+      clock_(std::move(clock)),
       counter_map_(program.get_descriptor("counters"), true),
       history_map_(program.get_descriptor("histories"), false),
       name_map_(program.get_descriptor("port_names"), false) {}
@@ -75,7 +76,7 @@ void PortHistories::discard_counts(const std::set<uint64_t>& port_ids, Epoch fir
   wait_for_port_cache_expiry();
   for (const uint64_t port_id : port_ids) {
     clear_counters(port_id, first_epoch);
-    add_gap(port_id, timing_.get_start_us(first_epoch), read_clock_us() + 1);
+    add_gap(port_id, timing_.get_start_us(first_epoch), clock_.read_time_us() + 1);
   }
 }
 
@@ -117,7 +118,7 @@ bool PortHistories::has_counts(Epoch epoch) const {
 
 std::vector<PortReading> PortHistories::read_epoch(Epoch epoch) const {
   const int64_t start_us = timing_.get_start_us(epoch);
-  const int64_t limit_us = std::clamp(read_clock_us(), start_us, timing_.get_end_us(epoch));
+  const int64_t limit_us = std::clamp(clock_.read_time_us(), start_us, timing_.get_end_us(epoch));
   std::vector<PortReading> readings;
   for (const Port& port : ports_) {
     const int64_t end_us =
@@ -145,7 +146,7 @@ std::vector<PortReading> PortHistories::read_epoch(Epoch epoch) const {
 
 // The programs may be about to overwrite the epoch before it.
 Epoch PortHistories::get_oldest_epoch() const {
-  return timing_.get_epoch(read_clock_us()) + 2 - kPortEpochCount;
+  return timing_.get_epoch(clock_.read_time_us()) + 2 - kPortEpochCount;
 }
 
 }  // namespace flowstitch::router

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "common/base/time.h"
+#include "router/live/capture_clock.h"
 #include "router/live/port_program.h"
 
 namespace flowstitch::router {
@@ -39,7 +40,7 @@ class PortHistories {
   };
 
   // `program` must outlive this object.
-  PortHistories(const PortProgram& program, const Timing& timing);
+  PortHistories(const PortProgram& program, const Timing& timing, CaptureClock clock);
 
   // Call it once. `names` is InterfaceMap::port_names. Other ports end at `now_us`, and stay until
   // a call finds their last epoch saved.
@@ -67,6 +68,7 @@ class PortHistories {
   void clear_counters(uint64_t port_id, Epoch first_epoch);
 
   Timing timing_;
+  CaptureClock clock_;
   BpfMap<uint64_t, PortEpochCounters> counter_map_;
   BpfMap<uint64_t, History> history_map_;
   BpfMap<uint64_t, PortName> name_map_;

@@ -1,12 +1,10 @@
 #include "router/node/clock_monitor.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 #include "common/base/log.h"
 #include "common/base/time.h"
-#include "router/live/clock_origin.h"
 
 namespace flowstitch::router {
 namespace {
@@ -22,10 +20,11 @@ int64_t get_timer_tick_us() {
 
 }  // namespace
 
-ClockMonitor::ClockMonitor(int64_t error_bound_us, bool checks_synchronization)
-    : error_bound_us_(error_bound_us),
-      checks_synchronization_(checks_synchronization),
-      monotonic_origin_us_(read_clock_origin_us(CLOCK_MONOTONIC)) {
+ClockMonitor::ClockMonitor(AdmittedClock& clock, int64_t error_bound_us,
+                           bool checks_synchronization)
+    : clock_(clock),
+      error_bound_us_(error_bound_us),
+      checks_synchronization_(checks_synchronization) {
   if (checks_synchronization && lacks_error_estimate(read_ntp_state())) {
     log_warning(
         "the time daemon, probably systemd-timesyncd, does not estimate the clock's error; install "
@@ -34,16 +33,17 @@ ClockMonitor::ClockMonitor(int64_t error_bound_us, bool checks_synchronization)
 }
 
 int64_t ClockMonitor::read_error_us() {
-  const int64_t kernel_error_us =
-      checks_synchronization_ ? ntp_error_.estimate_error_us(read_ntp_state()) + get_timer_tick_us()
-                              : 0;
-  return std::max(error_bound_us_, kernel_error_us) + measure_step_us();
-}
-
-int64_t ClockMonitor::measure_step_us() {
-  const int64_t origin_us = read_clock_origin_us(CLOCK_MONOTONIC);
-  const int64_t step_us = std::abs(origin_us - std::exchange(monotonic_origin_us_, origin_us));
-  return step_us >= kMinStepUs ? step_us : 0;
+  const bool is_in_holdover = clock_.is_in_holdover();
+  int64_t error_us = error_bound_us_;
+  if (checks_synchronization_ && !is_in_holdover) {
+    error_us =
+        std::max(error_us, ntp_error_.estimate_error_us(read_ntp_state()) + get_timer_tick_us());
+    clock_.set_system_error_us(error_us - error_bound_us_);
+  }
+  const int64_t origin_us = clock_.get_origin_us();
+  const int64_t step_us = std::max<int64_t>(origin_us - std::exchange(origin_us_, origin_us), 0);
+  const int64_t added_us = step_us + clock_.get_error_us();
+  return error_us + (is_in_holdover || added_us >= kMinStepUs ? added_us : 0);
 }
 
 }  // namespace flowstitch::router

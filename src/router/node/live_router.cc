@@ -34,7 +34,8 @@ FileDescriptor lock_router_name(const std::string& name) {
 // Returns nullptr if no port has a name or unsaved counts.
 std::shared_ptr<PortCounters> open_port_counters(std::string name, const LiveRouterOptions& options,
                                                  const InterfaceMap& map,
-                                                 const Deployment& deployment, RouterId router) {
+                                                 const Deployment& deployment, RouterId router,
+                                                 const CaptureClock& clock) {
   // A bpf file system allows no dot in a name.
   std::ranges::replace_if(
       name, [](char letter) { return letter == '.' || letter == '/'; }, ':');
@@ -44,8 +45,8 @@ std::shared_ptr<PortCounters> open_port_counters(std::string name, const LiveRou
   adopt_renamed_port_counters(directory, router_key);
   std::error_code error;
   if (map.port_names.size() > 1 || std::filesystem::exists(directory, error)) {
-    auto ports = std::make_shared<PortCounters>(
-        PortCounterOptions{directory, map, deployment.timing, options.uses_classic_tc, router_key});
+    auto ports = std::make_shared<PortCounters>(PortCounterOptions{
+        directory, map, deployment.timing, options.uses_classic_tc, router_key, clock});
     if (ports->has_ports()) return ports;
   }
   remove_port_counters(directory);
@@ -64,21 +65,23 @@ void remove_all_port_counters(const std::string& pin_directory) {
 void run_live_router(const RouterNodeOptions& options, const LiveRouterOptions& live_options) {
   const FileDescriptor lock = lock_router_name(options.name);
   retain_freed_memory(kRetainedHeapBytes);
-  run_router(options, [&](const Deployment& deployment, RouterId router, int64_t /*now_us*/) {
-    const auto clock = std::make_shared<ClockMonitor>(deployment.timing.clock_error_us,
-                                                      !live_options.trusts_clock);
+  run_router(options, [&](const Deployment& deployment, RouterId router, AdmittedClock& clock) {
+    const auto monitor = std::make_shared<ClockMonitor>(clock, deployment.timing.clock_error_us,
+                                                        !live_options.trusts_clock);
     LiveCaptureOptions capture_options{
         read_interface_map(live_options.interfaces_path, deployment.get_router_names(), router),
         live_options.capture_buffer_kib, nullptr, live_options.uses_classic_tc};
     capture_options.timing = deployment.timing;
-    capture_options.ports = open_port_counters(options.name, live_options,
-                                               capture_options.interfaces, deployment, router);
+    capture_options.clock = {std::bind_front(&AdmittedClock::get_origin_us, &clock)};
+    capture_options.ports =
+        open_port_counters(options.name, live_options, capture_options.interfaces, deployment,
+                           router, capture_options.clock);
     const auto updates = std::make_shared<InterfaceUpdates>(live_options.interfaces_path, router,
                                                             capture_options.interfaces.port_names);
     capture_options.take_interface_update =
         std::bind_front(&InterfaceUpdates::take_update, updates);
     return Capture{open_live_source(capture_options), kLiveTickUs,
-                   std::bind_front(&ClockMonitor::read_error_us, clock),
+                   std::bind_front(&ClockMonitor::read_error_us, monitor),
                    std::bind_front(&InterfaceUpdates::apply_deployment, updates),
                    capture_options.ports};
   });

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "common/base/heap.h"
+#include "common/base/invariant.h"
 #include "common/base/log.h"
 #include "common/protocol/control.h"
 #include "common/protocol/manifest.h"
@@ -13,11 +14,6 @@ namespace flowstitch::router {
 namespace {
 
 constexpr uint32_t kLargeTableRecordCount = 100'000;
-
-// Recording stands still after a backward step, until the clock has caught up.
-int64_t get_max_backward_step_us(const Timing& timing) {
-  return std::clamp(2 * timing.epoch_us, 10 * kSecondUs, 120 * kSecondUs);
-}
 
 NumberedHashKey get_newest_key(const std::map<uint32_t, HashKey>& hash_keys) {
   if (hash_keys.empty()) throw InputError("hash.keys holds no key");
@@ -43,7 +39,6 @@ Router::Router(const RouterOptions& options, RouterEnvironment environment, int6
       recorder_(make_recorder_options(options, environment_.source), environment_.source, exporter_,
                 std::bind_front(&Router::finish_epoch, this)),
       now_us_(now_us),
-      latest_us_(now_us),
       clock_error_us_(options.timing.clock_error_us),
       next_report_us_(now_us) {
   exporter_.set_manifest_handler(environment_.complete_manifest);
@@ -135,9 +130,9 @@ void Router::handle_message(int64_t now_us, NodeId source, const Message& messag
 
   check_clock(now_us);
   if (received.has_clock_probe()) return answer_clock_probe(source, received.clock_probe());
-  if (options_.timing.get_epoch(latest_us_) < first_epoch_) return;
+  if (options_.timing.get_epoch(now_us_) < first_epoch_) return;
   adopt_deferred_assignment();
-  const Epoch epoch = options_.timing.get_epoch(latest_us_);
+  const Epoch epoch = options_.timing.get_epoch(now_us_);
   // A process that has recorded nothing does not need a key that has been replaced.
   if (assignment_.versions.empty()) {
     *received.mutable_hash_keys() = omit_former_key(received.hash_keys(), epoch);
@@ -148,7 +143,7 @@ void Router::handle_message(int64_t now_us, NodeId source, const Message& messag
   if (!assignment_.versions.empty() && joined.get_key(epoch) != assignment_.get_key(epoch)) {
     deferred_ = {options_.timing.get_end_us(epoch), std::move(joined)};
   } else {
-    adopt_assignment(latest_us_, std::move(joined));
+    adopt_assignment(now_us_, std::move(joined));
   }
 }
 
@@ -159,11 +154,11 @@ void Router::handle_tick(int64_t now_us) {
   save_key_changes();
   peak_queue_share_ = std::max(peak_queue_share_, environment_.source.take_peak_queue_share());
   // With a clock beyond its bound, an epoch is uploaded only once it has ended in true time, so
-  // that a process that starts later cannot record in it again.
-  exporter_.upload_ended_epochs(now_us + options_.timing.clock_error_us - clock_error_us_);
+  // that a process that starts later with an empty data directory cannot record in it again.
+  exporter_.upload_ended_epochs(now_us + options_.timing.clock_error_us -
+                                std::min(clock_error_us_, options_.timing.epoch_us));
 
   const int64_t interval_us = get_report_interval_us(options_.timing);
-  next_report_us_ = std::min(next_report_us_, now_us + interval_us);
   if (now_us < next_report_us_) return;
   next_report_us_ = std::max(next_report_us_ + interval_us, now_us + interval_us / 2);
   send_report(true);
@@ -193,19 +188,12 @@ bool Router::is_drained() const {
 }
 
 void Router::check_clock(int64_t now_us) {
-  if (now_us < latest_us_ - get_max_backward_step_us(options_.timing)) {
-    throw Error("the clock stepped back by {} s; the router must restart to record again",
-                (latest_us_ - now_us) / kSecondUs);
-  }
-  const int64_t bound_us = options_.timing.clock_error_us;
-  int64_t error_us = bound_us + std::max<int64_t>(now_us_ - now_us, 0);
-  if (environment_.read_clock_error_us) {
-    error_us = std::max(error_us, environment_.read_clock_error_us());
-  }
+  CHECK_INVARIANT(now_us >= now_us_, "the time goes back from {} to {} us", now_us_, now_us);
   now_us_ = now_us;
-  latest_us_ = std::max(latest_us_, now_us);
+  const int64_t bound_us = options_.timing.clock_error_us;
+  const int64_t error_us = std::max(bound_us, environment_.read_clock_error_us());
   if (error_us > bound_us) {
-    recorder_.report_clock_error(latest_us_, error_us);
+    recorder_.report_clock_error(now_us_, error_us);
     if (clock_error_us_ <= bound_us) {
       log_warning(
           "the clock stepped or is unsynchronized: its error may be {} us, the bound is {} us; "
@@ -225,7 +213,7 @@ void Router::answer_clock_probe(NodeId leader, const pb::ClockProbe& probe) {
         "coverage claim",
         error_us);
   }
-  if (error_us > options_.timing.clock_error_us) recorder_.report_clock_error(latest_us_, error_us);
+  if (error_us > options_.timing.clock_error_us) recorder_.report_clock_error(now_us_, error_us);
   pb::RouterReport report = make_report();
   pb::ClockReading& reading = *report.mutable_clock_reading();
   reading.set_probe_us(probe.send_us());
@@ -235,7 +223,7 @@ void Router::answer_clock_probe(NodeId leader, const pb::ClockProbe& probe) {
 }
 
 void Router::adopt_deferred_assignment() {
-  if (deferred_ && deferred_->effective_us <= latest_us_) {
+  if (deferred_ && deferred_->effective_us <= now_us_) {
     adopt_assignment(deferred_->effective_us, deferred_->assignment);
   }
 }
@@ -255,12 +243,12 @@ void Router::adopt_assignment(int64_t effective_us, RouterAssignment assignment)
 }
 
 void Router::save_key_changes() {
-  if (endpoints_.update_key_changes(environment_.source, latest_us_))
+  if (endpoints_.update_key_changes(environment_.source, now_us_))
     recorder_.save_key_changes(endpoints_.get_key_changes());
 }
 
 void Router::finish_epoch(Epoch epoch, const Sampler& sampler, pb::Manifest& manifest) {
-  endpoints_.finish_epoch(environment_.source, latest_us_, options_.timing.get_end_us(epoch),
+  endpoints_.finish_epoch(environment_.source, now_us_, options_.timing.get_end_us(epoch),
                           sampler.get_table(), manifest);
   manifest.set_first_pending_epoch(
       std::min({epoch, exporter_.get_first_epoch(), environment_.get_first_pending_epoch()}));
@@ -352,7 +340,7 @@ void Router::collect_metrics(Metrics& metrics) const {
                      std::max(peak_queue_share_, previous_peak_queue_share_)});
   metrics.push_back({"router_capture_lag_seconds",
                      "Age of the oldest packet that may be unprocessed",
-                     convert_to_seconds(latest_us_ - recorder_.get_processed_us())});
+                     convert_to_seconds(now_us_ - recorder_.get_processed_us())});
 }
 
 }  // namespace flowstitch::router

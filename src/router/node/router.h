@@ -36,9 +36,8 @@ struct RouterEnvironment {
   std::function<std::map<uint32_t, HashKey>()> load_hash_keys;
   // Receives the batches, if any, and then the manifest of each epoch, for Uploader::add_objects.
   std::function<void(int64_t now_us, std::vector<UploadObject>)> handle_closed_epoch;
-  // Optional. Returns a bound on the clock's offset since the previous call. Without it the router
-  // notices only backward steps.
-  std::function<int64_t()> read_clock_error_us;
+  // Returns a bound on the clock's offset since the previous call.
+  std::function<int64_t()> read_clock_error_us = [] { return int64_t{0}; };
   // Optional. Called once, when the router starts to record.
   std::function<void(int64_t now_us, uint32_t version)> handle_recording_start;
   // Optional. Durably saves the record, before the objects that it counts are exported.
@@ -61,7 +60,6 @@ class Router final : public StateMachine {
   Router& operator=(const Router&) = delete;
 
   void handle_message(int64_t now_us, NodeId source, const Message& message) override;
-  // Throws Error if the clock has stepped so far back that only a restart can resume recording.
   void handle_tick(int64_t now_us) override;
   void collect_metrics(Metrics& metrics) const override;
 
@@ -111,8 +109,7 @@ class Router final : public StateMachine {
   bool is_confirmed_ = false;  // A message has named this incarnation.
   Epoch first_epoch_ = 0;      // In which this process may record.
   uint64_t report_sequence_ = 0;
-  int64_t now_us_;     // The last reading of the clock.
-  int64_t latest_us_;  // The greatest one.
+  int64_t now_us_;  // The last reading of the clock.
   int64_t clock_error_us_;
   int64_t measured_error_us_ = 0;  // Of the last ClockProbe.
   int64_t next_report_us_;

@@ -6,6 +6,7 @@
 #include "common/base/log.h"
 #include "common/config/secrets.h"
 #include "common/net/worker_executor.h"
+#include "common/revision/admission.h"
 #include "common/revision/follower.h"
 #include "common/revision/node_files.h"
 #include "common/timeline/phase_timer.h"
@@ -87,7 +88,7 @@ void finish_uploads(NodeRuntime& runtime, Uploader& uploader) {
 }  // namespace
 
 void run_router(const RouterNodeOptions& options, const CaptureFactory& open_capture) {
-  const LoadedDeployment loaded = load_node_deployment(options.node.config_path);
+  LoadedDeployment loaded = load_node_deployment(options.node.config_path);
   const Deployment& deployment = loaded.deployment;
   const NodeId self{Role::kRouter, deployment.get_router_id(options.name)};
   move_renamed_directory(deployment, self);
@@ -98,8 +99,10 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   std::optional<EventLog> event_log;
   if (!options.event_log_path.empty()) event_log.emplace(options.event_log_path, options.name);
   NodeRuntime runtime(deployment, self, options.node.runtime);
+  NodeClock clock(runtime, deployment, self, options.node);
+  if (!wait_for_admitted_time(clock, runtime, self, loaded)) return;
   // Packets queue while the spool and the recovery files are read, which shortens a restart's gap.
-  const Capture capture = open_capture(deployment, self.index, runtime.get_time_us());
+  const Capture capture = open_capture(deployment, self.index, clock.get_clock());
   const int64_t start_us = runtime.get_time_us();
 
   PhaseTimer phase_timer(deployment.timing, start_us,
@@ -158,7 +161,7 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
     return true;
   };
   RevisionFollower follower(loaded, self, runtime, apply_deployment);
-  runtime.run({&router, &*uploader, &follower}, capture.tick_interval_us);
+  runtime.run({&clock.get_agreement(), &router, &*uploader, &follower}, capture.tick_interval_us);
 
   router.stop_recording(runtime.get_time_us());
   wait_for_tasks(executor);

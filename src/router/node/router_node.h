@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 
+#include "common/clock/admitted_clock.h"
 #include "common/net/node_options.h"
 #include "common/upload/uploader.h"
 #include "router/capture/packet_source.h"
@@ -32,7 +33,9 @@ struct Capture {
   std::shared_ptr<PortCounters> ports;  // Optional.
 };
 
-using CaptureFactory = std::function<Capture(const Deployment&, RouterId router, int64_t now_us)>;
+// The clock outlives the result.
+using CaptureFactory =
+    std::function<Capture(const Deployment&, RouterId router, AdmittedClock& clock)>;
 
 // Returns after SIGINT or SIGTERM, once the open epoch is in the spool.
 void run_router(const RouterNodeOptions& options, const CaptureFactory& open_capture);

@@ -1,5 +1,7 @@
 #include "testbed/node/faulty_host.h"
 
+#include <fstream>
+
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/base/file_mapping.h"
@@ -32,6 +34,12 @@ bool is_clock_probe(const Message& message) {
 FaultyHost::FaultyHost(InjectedFaults faults)
     : faults_(std::move(faults)),
       partition_flag_(map_partition_flag(faults_.partition_flag_path)) {}
+
+int64_t FaultyHost::measure_origin_us() const {
+  int64_t step_us = 0;
+  if (!faults_.clock_step_path.empty()) std::ifstream(faults_.clock_step_path) >> step_us;
+  return Host::measure_origin_us() + step_us;
+}
 
 bool FaultyHost::is_partitioned() const {
   return !partition_flag_.empty() &&

@@ -13,6 +13,8 @@ namespace flowstitch::testbed {
 // Faults that the testbed injects into one node. The defaults inject none.
 struct InjectedFaults {
   int64_t clock_offset_us = 0;
+  // While this file exists, the clock has the further offset in it, in microseconds.
+  std::string clock_step_path = "clock-step-us";
   // Each version or deactivation that this node sends to a router is delayed by one uniform draw
   // from this interval. Messages to one router stay in order.
   int64_t min_router_delay_us = 0;
@@ -28,6 +30,7 @@ class FaultyHost final : public Host {
   explicit FaultyHost(InjectedFaults faults);
 
   int64_t read_time_us() const override { return read_clock_us() + faults_.clock_offset_us; }
+  int64_t measure_origin_us() const override;
   bool is_partitioned() const override;
   void send_message(Transport& transport, NodeId destination, Message message) override;
   void flush_messages(Transport& transport) override;

@@ -19,14 +19,14 @@ constexpr int64_t kMinTicksPerEpoch = 100;
 void run_replay_router(const router::RouterNodeOptions& options, const std::string& ring_path,
                        int64_t clock_offset_us) {
   retain_freed_memory(kRetainedHeapBytes);
-  router::run_router(options, [&](const Deployment& deployment, RouterId, int64_t now_us) {
+  router::run_router(options, [&](const Deployment& deployment, RouterId, AdmittedClock& clock) {
     const Timing& timing = deployment.timing;
-    return router::Capture{
-        std::make_unique<RingSource>(ring_path, now_us),
-        std::min(timing.epoch_us / kMinTicksPerEpoch, kMaxReplayTickUs),
-        [clock_offset_us, clock = router::ClockMonitor(timing.clock_error_us, false)]() mutable {
-          return std::max(clock.read_error_us(), std::abs(clock_offset_us));
-        }};
+    return router::Capture{std::make_unique<RingSource>(ring_path, clock.get_time_us()),
+                           std::min(timing.epoch_us / kMinTicksPerEpoch, kMaxReplayTickUs),
+                           [clock_offset_us, monitor = router::ClockMonitor(
+                                                 clock, timing.clock_error_us, false)]() mutable {
+                             return std::max(monitor.read_error_us(), std::abs(clock_offset_us));
+                           }};
   });
 }
 

@@ -1,19 +1,22 @@
 #include "client/follow/epoch_follower.h"
 
-#include <gtest/gtest-spi.h>
+#include <fmt/format.h>
 #include <gtest/gtest.h>
 
 #include <map>
+#include <regex>
 #include <string>
 #include <utility>
 #include <vector>
 
+#include "common/base/file.h"
 #include "tests/support/temporary_directory.h"
 
 namespace flowstitch::client {
 namespace {
 
 using Epochs = std::vector<Epoch>;
+using Ids = std::vector<std::string>;
 
 constexpr Epoch kLaunchEpoch = 30'000'000;
 
@@ -28,18 +31,13 @@ class EpochFollowerTest : public testing::Test, public EpochSource {
   EpochListing list_epochs(const ApiRequest& period) override {
     const EpochRange range = parse_epoch_range(period, timing_, now_us_, 3600 * kSecondUs);
     if (range.first < first_served_epoch_) throw UnavailableError("refusal {}", ++refusal_count_);
-    if (is_former_release_ && period.get_flag("recordings")) throw InputError("unknown parameter");
-    const bool is_misdated = period.get_flag("misdated");
     EpochListing listing{.epoch_us = timing_.epoch_us};
     if (last_expired_epoch_ >= range.first) listing.last_expired_epoch = last_expired_epoch_;
-    for (const auto& [epoch, record_count] : is_misdated ? misdated_counts_ : record_counts_) {
+    for (const auto& [epoch, record_count] : record_counts_) {
       if (epoch < range.first || epoch > range.last || epoch <= last_expired_epoch_) continue;
-      const std::string id = (is_misdated ? misdated_ids_ : recording_ids_)[epoch] + "recording";
-      listing.epochs.push_back({epoch,
-                                timing_.get_start_us(epoch),
-                                id + std::to_string(record_count),
-                                record_count,
-                                {id}});
+      const auto& ids = recording_ids_.try_emplace(epoch, Ids{"0-1", "1-1"}).first->second;
+      const std::string revision = fmt::format("{} {}", fmt::join(ids, ","), record_count);
+      listing.epochs.push_back({epoch, timing_.get_start_us(epoch), revision, record_count, ids});
     }
     return listing;
   }
@@ -58,20 +56,14 @@ class EpochFollowerTest : public testing::Test, public EpochSource {
     return epochs;
   }
 
-  // Lists the epoch's records as misdated, and saves as many real ones.
-  void replace_recording(Epoch epoch) {
-    misdated_counts_[epoch] = record_counts_.at(epoch);
-    misdated_ids_[epoch] = std::exchange(recording_ids_[epoch], "real");
-  }
+  // As after a reset of the clocks. The real records are as many as the deleted ones.
+  void replace_recording(Epoch epoch) { recording_ids_[epoch] = {"0-2", "1-2"}; }
 
   TemporaryDirectory directory_;
   Timing timing_;
   FollowOptions options_;
   std::map<Epoch, uint64_t> record_counts_;
-  std::map<Epoch, uint64_t> misdated_counts_;
-  std::map<Epoch, std::string> recording_ids_;
-  std::map<Epoch, std::string> misdated_ids_;
-  bool is_former_release_ = false;
+  std::map<Epoch, Ids> recording_ids_;
   int64_t now_us_ = 0;
   int64_t local_clock_offset_us_ = 0;
   Epoch first_served_epoch_ = 0;
@@ -161,12 +153,6 @@ TEST_F(EpochFollowerTest, AnEarlierStartCountsUntilAnEpochIsOutput) {
   EXPECT_EQ(poll_during(kLaunchEpoch), Epochs{});
 }
 
-TEST_F(EpochFollowerTest, FollowsCollectorsThatDoNotListRecordings) {
-  is_former_release_ = true;
-  record_counts_[kLaunchEpoch] = 1;
-  EXPECT_EQ(poll_during(kLaunchEpoch + 1), Epochs{kLaunchEpoch});
-}
-
 // Two epochs have been output while all clocks were ahead, and have left the revision window.
 class MisdatedFollowerTest : public EpochFollowerTest {
  protected:
@@ -194,35 +180,29 @@ TEST_F(MisdatedFollowerTest, CatchesUpAfterAStopThatSpansTheCorrection) {
   EXPECT_EQ(poll_during(kFutureEpoch + 201), Epochs{});
 }
 
-TEST_F(MisdatedFollowerTest, RepeatsNothingIfAnotherRecordingOfEqualSizeIsMisdated) {
+TEST_F(MisdatedFollowerTest, RepeatsNothingWhileTheOutputRecordingIsServed) {
   poll_during(kFutureEpoch - 5);
-  misdated_counts_[kFutureEpoch] = 5;
-  misdated_ids_[kFutureEpoch] = "later";
+  recording_ids_[kFutureEpoch] = {"0-0", "0-1", "1-1"};
+  record_counts_[kFutureEpoch] = 10;
+  testing::internal::CaptureStderr();
   EXPECT_EQ(poll_during(kFutureEpoch + 101), Epochs{});
+  EXPECT_NE(testing::internal::GetCapturedStderr().find("5 records of epoch"), std::string::npos);
 }
 
-TEST_F(MisdatedFollowerTest, WaitsUntilEveryShardHasListedItsRecords) {
-  replace_recording(kFutureEpoch);
-  misdated_counts_[kFutureEpoch] = 3;
+TEST_F(MisdatedFollowerTest, RepeatsNothingIfARestoredBackupLacksTheOutputRecording) {
+  recording_ids_[kFutureEpoch] = {"1-1"};
   EXPECT_EQ(poll_during(kFutureEpoch + 1), Epochs{});
-  misdated_counts_[kFutureEpoch] = 5;
+  replace_recording(kFutureEpoch);
   EXPECT_EQ(poll_during(kFutureEpoch + 2), Epochs{kFutureEpoch});
 }
 
-TEST_F(MisdatedFollowerTest, RepeatsNothingIfTheCollectorsRestoreTheListedRecords) {
+TEST_F(MisdatedFollowerTest, ReadsTheRecordingsOfStateFormat3) {
+  const std::string path = directory_.get_path() + "/state.json";
+  const std::string state = std::regex_replace(read_file(path), std::regex(R"("revision":"[^"]*")"),
+                                               R"("replaced_count":0,"stored_count":5)");
+  write_file(path, std::regex_replace(state, std::regex(R"(version":4)"), R"(version":3)"));
   replace_recording(kFutureEpoch);
-  EXPECT_EQ(poll_during(kFutureEpoch + 1), Epochs{kFutureEpoch});
-  misdated_counts_.clear();
-  record_counts_[kFutureEpoch] = 10;
-  EXPECT_EQ(poll_during(kFutureEpoch + 2), Epochs{});
-}
-
-// Expected failure: the log of a final epoch is deleted, so its growth is unknown.
-TEST_F(MisdatedFollowerTest, OnlyReportsASecondRecordingIfTheCollectorsKeepBoth) {
-  record_counts_[kFutureEpoch] = 10;
-  testing::internal::CaptureStderr();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(poll_during(kFutureEpoch + 2), Epochs{kFutureEpoch}), "");
-  EXPECT_NE(testing::internal::GetCapturedStderr().find("5 records of epoch"), std::string::npos);
+  EXPECT_EQ(poll_during(kFutureEpoch + 101), Epochs{kFutureEpoch});
 }
 
 TEST_F(EpochFollowerTest, OutputsThePeriodThatAShortStepHasSkipped) {

@@ -44,11 +44,9 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
   int64_t fetch_time_us() override { return kSecondUs; }
   bool is_complete(const EpochRange&) override { return is_complete_; }
 
-  EpochListing list_epochs(const ApiRequest& request) override {
+  EpochListing list_epochs(const ApiRequest&) override {
     if (before_listing_) before_listing_();
-    const std::vector<std::string>& ids =
-        request.get_flag("misdated") ? misdated_ids_ : recording_ids_;
-    if (ids.empty()) return {};
+    const std::vector<std::string>& ids = recording_ids_;
     return {{{kEpoch, 300, revision_, 1, ids}, {kEpoch + 1, 360, revision_, 1, ids}},
             last_expired_epoch_};
   }
@@ -200,8 +198,7 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
   BytesByPort flows_;
   BytesByPort next_flows_;  // Of the next epoch.
   std::string revision_;
-  std::vector<std::string> recording_ids_ = {"first"};
-  std::vector<std::string> misdated_ids_;
+  std::vector<std::string> recording_ids_ = {"0-1"};
   std::optional<Epoch> last_expired_epoch_;
   std::unique_ptr<Destination> file_;  // If set, it receives the messages.
   std::function<void()> before_message_;
@@ -369,7 +366,7 @@ TEST_F(ExporterTest, MisdatedFlowsAreNotSubtractedFromTheRealOnes) {
   next_flows_ = {{1, 500}};
   export_revision("a");
   received_.clear();
-  misdated_ids_ = std::exchange(recording_ids_, {"second"});
+  recording_ids_ = {"0-2"};
   flows_ = {{1, 30}};
   next_flows_ = {{2, 40}};
   export_revision("b");

@@ -23,12 +23,6 @@ class KnownLimitsTest : public BillingTest {
   Parameters period_{{"epoch", std::to_string(kFirstEpoch)}, {"customer", "a"}};
 };
 
-TEST_F(KnownLimitsTest, ClocksThatStayBehindFromTheFirstBilledEpochKeepItsTotals) {
-  for (Shard& shard : shards_) shard.store.remove_epoch(kFirstEpoch);
-  for (const int minute : {0, 1}) add_flows(minute, 5000);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_outbound_bytes(), "200\n"), "10000");
-}
-
 TEST_F(KnownLimitsTest, ACustomerThatLostAnAddressKeepsItsBytesIfFlowsExpireAfterBackdating) {
   register_table("customer,prefix,from\nb,10.9.0.0/16,2027-01-01\n");
   delete_epochs(1);

@@ -218,35 +218,31 @@ TEST_F(TotalsTest, KeepsTotalsOfDeletedFlowsIfSomeEpochsAreRecordedAgain) {
   EXPECT_EQ(read_columns({"outbound_bytes"}), "600\n");
 }
 
-TEST_F(TotalsTest, ReplacesTotalsOfDeletedFlowsOnceARecordingOutlastsThem) {
+TEST_F(TotalsTest, KeepsTotalsOfDeletedFlowsIfAnotherRecordingOutlastsThem) {
   save_totals_without_flows();
   for (const int minute : {0, 1, 2, 3}) add_flows(minute, 5000);
-  EXPECT_EQ(read_columns({"outbound_bytes"}), "40000\n");
+  EXPECT_EQ(read_columns({"outbound_bytes"}), "10600\n");
 }
 
-// Either recording may have had the wrong clocks.
-TEST_F(TotalsTest, TotalsThatReplaceThoseOfAnotherRecordingStayUnmeasured) {
+TEST_F(TotalsTest, AnotherRecordingLeavesTheBytesAndTheCoverageOfSavedTotals) {
   register_table("customer,router,port,from\na,ams,transit,2027-01-01\n");
   coverage_.byte_coverage = 1;
-  const auto read_coverage = [&] {
-    return read_columns({"min_coverage", "unmeasured_epoch_count"});
+  const auto read_bill = [&] {
+    return read_columns({"outbound_bytes", "min_coverage", "unmeasured_epoch_count"},
+                        {{"epoch", std::to_string(kFirstEpoch)}});
   };
   now_us_ = kTiming.get_end_us(kFirstEpoch);
   add_flows(0, 100);
   add_manifest(0, 0, 100);
-  ASSERT_EQ(read_coverage(), "1.0,0\n1.0,0\n");
-  add_flows(0, 1);
-  ASSERT_EQ(read_coverage(), "1.0,0\n1.0,0\n");
+  const std::string expected = read_bill();
+  ASSERT_EQ(expected, "200,1.0,0\n100,1.0,0\n");
   for (Shard& shard : shards_) shard.store.remove_epoch(kFirstEpoch);
   now_us_ = kTiming.get_end_us(kFirstEpoch + 1);
   for (const int minute : {0, 1}) {
     for (const uint64_t byte_count : {5000, 1}) add_flows(minute, byte_count);
     add_manifest(minute, 0, 5000, /*incarnation=*/1);
   }
-  EXPECT_EQ(read_coverage(), "0.0,1\n0.0,1\n");
-  add_flows(0, 1);
-  EXPECT_EQ(read_columns({"outbound_bytes"}), "20006\n10000\n");
-  EXPECT_EQ(read_coverage(), "0.0,1\n0.0,1\n");
+  EXPECT_EQ(read_bill(), expected);
 }
 
 TEST_F(TotalsTest, KeepsTotalsOfDeletedFlowsIfClocksStayBehindBeyondTheirEnd) {

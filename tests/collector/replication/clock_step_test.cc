@@ -181,14 +181,6 @@ TEST_F(ClockStepTest, AFenceFromFastClocksDoesNotApplyWhenItsEpochArrives) {
   save_open_epoch();
 }
 
-TEST_F(ClockStepTest, ASpooledEpochFromAFastClockIsNeverSaved) {
-  upload_objects({make_batch(kEpoch + 3, 0), make_manifest(kEpoch + 3)});
-  start_writer(kRouter);
-  run_for(4 * kTiming.epoch_us);
-  EXPECT_EQ(get_result(make_manifest(kEpoch + 3)), false);
-  EXPECT_EQ(read_quorum(0), Contents());
-}
-
 class RepeatedEpochTest : public ClockStepTest {
  protected:
   static constexpr Epoch kSavedEpoch = kEpoch + 100;

@@ -1,7 +1,5 @@
 // A router keeps what it has recorded until it is saved or provably useless.
-#include <gtest/gtest-spi.h>
 
-#include <array>
 #include <string>
 
 #include "common/protocol/manifest.pb.h"
@@ -180,53 +178,13 @@ TEST_F(SpoolTest, BackwardStepOfTheRouterClockDropsNothing) {
   expect_saved_epoch();
 }
 
-// A known issue: no node can tell this from the correction of clocks that ran ahead.
 TEST_F(SpoolTest, BackwardStepOfAllClocksDropsNothing) {
   spool_epoch();
   now_us_ -= 3 * kTiming.epoch_us;
   blocked_links_.clear();
   start_writer(kRouter);
   run_for(4 * kTiming.epoch_us);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_result(batch_), true), "get_result");
-
-  const std::string name = disks_[kRouter].list_directory("misdated").at(0);
-  const SharedBytes file = disks_[kRouter].map_file("misdated/" + name);
-  disks_[kRouter].append_to_file("spool/" + name, std::array{file.view()});
-  start_writer(kRouter);
   expect_saved_epoch();
-}
-
-TEST_F(SpoolTest, MisdatedFileIsKeptUntilItsCopyIsWritten) {
-  spool_epoch();
-  const std::string content(disks_[kRouter].map_file("spool/0.objects").view());
-  disks_[kRouter].set_free_bytes(content.size() / 2);
-  now_us_ -= 3 * kTiming.epoch_us;
-  blocked_links_.clear();
-  start_writer(kRouter);
-  run_for(4 * kTiming.epoch_us);
-  EXPECT_EQ(read_quorum(0), Contents());
-  EXPECT_EQ(disks_[kRouter].get_used_bytes("spool"), content.size());
-
-  disks_[kRouter].set_free_bytes(UINT64_MAX);
-  run_for(kTiming.epoch_us);
-  const std::vector<std::string> names = disks_[kRouter].list_directory("misdated");
-  ASSERT_EQ(names.size(), 1);
-  EXPECT_EQ(disks_[kRouter].map_file("misdated/" + names[0]).view(), content);
-  EXPECT_EQ(disks_[kRouter].get_used_bytes("spool"), 0);
-}
-
-TEST_F(SpoolTest, OldestMisdatedFilesAreRemovedBeyondTheSpoolLimit) {
-  spool_epoch();
-  const std::string content(disks_[kRouter].map_file("spool/0.objects").view());
-  for (const char* path : {"misdated/1.objects", "misdated/10.objects", "misdated/9.objects"})
-    disks_[kRouter].append_to_file(path, std::array<std::string_view, 1>{content});
-  now_us_ -= 3 * kTiming.epoch_us;
-  blocked_links_.clear();
-  start_writer(kRouter, {.timing = kTiming, .max_spool_bytes = 2 * content.size()});
-  run_for(4 * kTiming.epoch_us);
-  EXPECT_EQ(disks_[kRouter].get_used_bytes("misdated"), 2 * content.size());
-  EXPECT_EQ(disks_[kRouter].get_used_bytes("misdated/10.objects"), content.size());
-  EXPECT_EQ(disks_[kRouter].get_used_bytes("misdated/9.objects"), 0);
 }
 
 TEST_F(SpoolTest, ManifestWaitsForThatOfThePrecedingProcess) {

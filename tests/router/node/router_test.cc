@@ -292,19 +292,6 @@ TEST_F(RouterTest, AcceptsANewKeyOnceItIsInTheKeyFile) {
   EXPECT_EQ(reports_.back().newest_version(), 1);
 }
 
-TEST_F(RouterTest, ABackwardClockStepLowersTheClaimOfOneEpoch) {
-  send_versions(0, {{1, get_all_hashes()}});
-  add_packets({3900});
-  run_tick(4200);
-  add_packets({3800, 4300});
-  run_tick(3850);
-  run_tick(12'000);
-  EXPECT_EQ(get_part_packets(get_records(1).at(0)), Numbers{1});
-  EXPECT_EQ(get_manifest(1).clock_error_us(), 360'000);
-  EXPECT_EQ(get_manifest(1).drops_size(), 1);
-  EXPECT_EQ(get_manifest(2).clock_error_us(), kTiming.clock_error_us);
-}
-
 TEST_F(RouterTest, AForwardClockStepLowersTheClaimOfEverySkippedEpoch) {
   clock_error_us_ = 8 * kSecondUs;
   run_tick(9000);
@@ -322,10 +309,9 @@ TEST_F(RouterTest, ExportsNoManifestsForManyEpochsThatAClockStepSkips) {
   EXPECT_EQ(epochs_.size(), 1);
 }
 
-TEST_F(RouterTest, AStepOfAYearIsSkippedForwardAndFatalBackward) {
+TEST_F(RouterTest, AStepOfAYearIsSkipped) {
   run_tick(int64_t{365} * 86'400'000);
   EXPECT_EQ(epochs_.size(), 1);
-  EXPECT_THROW(run_tick(1000), Error);
 }
 
 }  // namespace
