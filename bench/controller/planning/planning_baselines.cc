@@ -42,23 +42,23 @@ PlanEvaluation evaluate_independent_sampling(const TestNetwork& network, bool is
 
 // Repeatedly assigns the (context, slice) that covers the most new flows and records none twice.
 PlanEvaluation evaluate_greedy_assignment(const PlanInput& input) {
-  constexpr size_t kSliceCount = 128;
-  constexpr uint64_t kSliceSize = kHashSpaceSize / kSliceCount;
+  constexpr size_t kGreedySliceCount = 128;
+  constexpr uint64_t kSliceSize = kHashSpaceSize / kGreedySliceCount;
   RouteCache routes;
   const PlanningProblem problem(routes.get_graph(input), input, {}, {}, {});
-  const ConflictGraph conflicts = build_conflict_graph(problem.graph, {}).value();
+  const ConflictGraph& conflicts = *routes.get_conflicts({});
   std::vector<ContextId> ids(conflicts.size());
   std::iota(ids.begin(), ids.end(), 0);
   std::ranges::stable_sort(ids, std::greater{},
                            [&](ContextId id) { return problem.flow_counts[id]; });
-  std::vector<std::bitset<kSliceCount>> blocked_slices(ids.size());
+  std::vector<std::bitset<kGreedySliceCount>> blocked_slices(ids.size());
   std::vector<double> loads(input.routers.size());
   RangesByContext ranges(problem.graph.get_context_count());
   for (const ContextId id : ids) {
     double& load = loads[problem.graph.get_router(id)];
-    const double slice_load = problem.flow_counts[id] / kSliceCount;
-    std::bitset<kSliceCount> owned_slices;
-    for (size_t slice = 0; slice < kSliceCount && load + slice_load <= kBudget; ++slice) {
+    const double slice_load = problem.flow_counts[id] / kGreedySliceCount;
+    std::bitset<kGreedySliceCount> owned_slices;
+    for (size_t slice = 0; slice < kGreedySliceCount && load + slice_load <= kBudget; ++slice) {
       if (blocked_slices[id][slice]) continue;
       owned_slices.set(slice);
       load += slice_load;
@@ -73,8 +73,9 @@ PlanEvaluation evaluate_planner(const TestNetwork& network, PlannerOptions optio
   options.thread_count = 2;
   Planner planner(options);
   const PlanInput input = make_plan_input(planner, network, kBudget);
-  const Plan plan = planner.solve(input, make_deadline_check(CLOCK_MONOTONIC, kTimeLimitUs / 2),
-                                  make_deadline_check(CLOCK_MONOTONIC, kTimeLimitUs));
+  const Plan plan = planner.solve(input, [](double share) {
+    return make_deadline_check(CLOCK_MONOTONIC, std::llround(share * kTimeLimitUs));
+  });
   return evaluate_by_enumeration(network, plan.assignment);
 }
 

@@ -57,7 +57,7 @@ void BackgroundSolver::start_alternatives(std::shared_ptr<const SolveRequest> re
   const auto result = std::make_shared<Alternatives>();
   executor_.submit_task(
       [this, result, request = std::move(request), plan = std::move(plan)] {
-        *result = solve_alternatives(request->network, options_, *plan, [&](double share) {
+        *result = solve_alternatives(planner_, request->network, *plan, [&](double share) {
           return start_deadline(std::llround(share * static_cast<double>(request->duration_us)));
         });
       },

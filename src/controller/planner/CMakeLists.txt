@@ -1,5 +1,6 @@
 add_module(MODULES common/formats)
-target_compile_options(flowstitch_controller_planner PRIVATE -fopenmp-simd)
+target_compile_options(flowstitch_controller_planner PRIVATE -fopenmp-simd
+                       $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-mpopcnt>)
 
 if(TARGET controller_planner_test)
   pkg_check_modules(clp REQUIRED QUIET IMPORTED_TARGET clp)

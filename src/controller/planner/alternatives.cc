@@ -4,14 +4,15 @@
 
 namespace flowstitch::controller {
 
-Alternatives solve_alternatives(const PlanInput& input, const PlannerOptions& options,
-                                const Plan& plan, const SolveTimer& start_timer) {
+Alternatives solve_alternatives(const Planner& planner, const PlanInput& input, const Plan& plan,
+                                const SolveTimer& start_timer) {
+  const PlannerOptions& options = planner.get_options();
   const auto solve_with = [&](double min_coverage_cap, bool allow_overlap) {
     if (min_coverage_cap == options.min_coverage_cap && allow_overlap == options.allow_overlap) {
       return plan.evaluation;
     }
-    return Planner({min_coverage_cap, allow_overlap, options.thread_count})
-        .solve(input, start_timer(0.5), start_timer(1), plan.assignment)
+    return planner.make_variant(min_coverage_cap, allow_overlap)
+        .solve(input, start_timer, plan.assignment)
         .evaluation;
   };
   const PlanEvaluation with_cap_0 = solve_with(0, options.allow_overlap);

@@ -1,8 +1,6 @@
 // What the priority of the worst path and disjoint ranges cost, for `plan` and `status`.
 #pragma once
 
-#include <functional>
-
 #include "controller/planner/planner.h"
 
 namespace flowstitch::controller {
@@ -15,12 +13,8 @@ struct Alternatives {
   double total_coverage_with_overlap = 0;
 };
 
-// Returns a check that expires after `share` of the time limit of one solve, counted from this
-// call.
-using SolveTimer = std::function<DeadlineCheck(double share)>;
-
-// Runs up to two solves. `plan` is the result for `input` under `options`.
-Alternatives solve_alternatives(const PlanInput& input, const PlannerOptions& options,
-                                const Plan& plan, const SolveTimer& start_timer);
+// Runs up to two solves. `plan` is the result of `planner` for `input`.
+Alternatives solve_alternatives(const Planner& planner, const PlanInput& input, const Plan& plan,
+                                const SolveTimer& start_timer);
 
 }  // namespace flowstitch::controller

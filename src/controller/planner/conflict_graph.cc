@@ -1,99 +1,231 @@
 #include "controller/planner/conflict_graph.h"
 
 #include <algorithm>
+#include <atomic>
+#include <bit>
+#include <memory>
 
 #include "controller/planner/adjacency.h"
 
 namespace flowstitch::controller {
 namespace {
 
-constexpr size_t kMaxConflictCount = 100'000'000;
+constexpr size_t kMaxConflictEntryCount = 250'000'000;
 constexpr size_t kWordBitCount = 64;
 
-// One search from a context serves all targets: it tracks the set of targets to which the walk so
-// far is a shortest path. Walks that meet at a vertex have equal length, and therefore equal sets.
-class DownstreamSearch {
+template <typename Visitor>
+void visit_bits(uint64_t word, const Visitor& visit) {
+  for (; word != 0; word &= word - 1) visit(std::countr_zero(word));
+}
+
+// The routed contexts, grouped by the vertex from which a walk in one direction enters them.
+struct WalkIndex {
+  struct Step {
+    ContextId id;
+    VertexId next;
+  };
+
+  WalkIndex(const ContextGraph& graph, VertexId ContextArc::*from, VertexId ContextArc::*to)
+      : steps(graph.get_vertex_count(), [&](const auto& add) {
+          for (ContextId id = 0; id < graph.get_routed_count(); ++id) {
+            add(graph.get_arc(id).*from, Step{id, graph.get_arc(id).*to});
+          }
+        }) {}
+
+  AdjacencyLists<Step> steps;
+};
+
+// By block of 64 targets and by routed context, one bit for each target that the context leads to.
+std::vector<std::vector<uint64_t>> compute_target_sets(const ContextGraph& graph) {
+  const std::vector<RouterId>& targets = graph.get_endpoints().edge_routers;
+  std::vector<std::vector<uint64_t>> sets((targets.size() + kWordBitCount - 1) / kWordBitCount);
+  run_tasks(sets.size(), graph.get_threads(), [&](size_t block, size_t) {
+    sets[block].resize(graph.get_routed_count());
+    const size_t first = block * kWordBitCount;
+    for (size_t bit = 0; bit < std::min(kWordBitCount, targets.size() - first); ++bit) {
+      for (const ContextId id : graph.get_contexts_toward(targets[first + bit])) {
+        sets[block][id] |= uint64_t{1} << bit;
+      }
+    }
+  });
+  return sets;
+}
+
+// Forwarding depends on the target alone, so two contexts share a path exactly if the contexts of
+// one target connect them. One walk serves 64 targets, and 64 roots that share a vertex.
+class ConflictSearch {
  public:
-  explicit DownstreamSearch(const ContextGraph& graph)
-      : graph_(graph),
-        word_count_((graph.get_router_count() + kWordBitCount - 1) / kWordBitCount),
-        target_sets_(graph.get_routed_count() * word_count_),
-        walk_sets_(target_sets_.size() + word_count_),
-        contexts_by_tail_(graph.get_vertex_count(),
-                          [&](const auto& add) {
-                            for (ContextId id = 0; id < graph.get_routed_count(); ++id) {
-                              add(graph.get_arc(id).tail, id);
-                            }
-                          }),
-        visiting_roots_(graph.get_vertex_count(), kNoContext) {
-    for (const RouterId target : graph.get_endpoints().edge_routers) {
-      for (const ContextId id : graph.get_contexts_toward(target)) {
-        target_sets_[id * word_count_ + target / kWordBitCount] |= uint64_t{1}
-                                                                   << target % kWordBitCount;
+  ConflictSearch(const ContextGraph& graph, std::span<const std::vector<uint64_t>> target_sets)
+      : target_sets_(target_sets),
+        reached_targets_(graph.get_vertex_count()),
+        root_sets_(graph.get_routed_count()),
+        found_words_(graph.get_routed_count() / kWordBitCount + 1),
+        latest_roots_(graph.get_routed_count(), kNoContext) {}
+
+  void start_router(ContextId first_id, ContextId end_id) {
+    first_id_ = first_id;
+    lists_.resize(std::max<size_t>(lists_.size(), end_id - first_id));
+    for (ContextId id = first_id; id < end_id; ++id) lists_[id - first_id].clear();
+  }
+
+  // Adds the contexts beyond `vertex` to the lists of `roots`, which end at it.
+  void add_conflicts(const WalkIndex& index, VertexId vertex,
+                     std::span<const WalkIndex::Step> roots) {
+    if (index.steps[vertex].empty()) return;
+    for (size_t first = 0; first < roots.size(); first += kWordBitCount) {
+      const std::span chunk = roots.subspan(first, std::min(kWordBitCount, roots.size() - first));
+      for (const std::vector<uint64_t>& sets : target_sets_) walk_block(index, vertex, chunk, sets);
+      for (size_t word = 0; word < found_words_.size(); ++word) {
+        if (found_words_[word] == 0) continue;
+        visit_bits(std::exchange(found_words_[word], 0), [&](int bit) {
+          const auto id = static_cast<ContextId>(word * kWordBitCount + bit);
+          visit_bits(std::exchange(root_sets_[id], 0),
+                     [&](int root) { lists_[chunk[root].id - first_id_].push_back(id); });
+        });
       }
     }
   }
 
-  std::vector<ContextId> list_downstream_contexts(ContextId root) {
-    queue_.assign(1, root);
-    std::copy_n(&target_sets_[root * word_count_], word_count_, walk_sets_.begin());
-    for (size_t position = 0; position < queue_.size(); ++position) {
-      const VertexId head = graph_.get_arc(queue_[position]).head;
-      if (visiting_roots_[head] == root) continue;
-      visiting_roots_[head] = root;
-      for (const ContextId next : contexts_by_tail_[head]) extend_walk(position, next);
+  // A context can be upstream toward one target and downstream toward another; it is listed once.
+  void append_list(ContextId root, std::vector<ContextId>& buffer) {
+    const std::vector<ContextId>& list = lists_[root - first_id_];
+    size_t size = buffer.size();
+    buffer.resize(size + list.size());
+    for (const ContextId id : list) {
+      buffer[size] = id;
+      size += static_cast<size_t>(std::exchange(latest_roots_[id], root) != root);
     }
-    return {queue_.begin() + 1, queue_.end()};
+    buffer.resize(size);
   }
+
+  size_t get_list_size(ContextId root) const { return lists_[root - first_id_].size(); }
 
  private:
-  void extend_walk(size_t position, ContextId next) {
-    uint64_t any_target = 0;
-    for (size_t word = 0; word < word_count_; ++word) {
-      const uint64_t targets =
-          walk_sets_[position * word_count_ + word] & target_sets_[next * word_count_ + word];
-      walk_sets_[queue_.size() * word_count_ + word] = targets;
-      any_target |= targets;
+  struct Visit {
+    VertexId vertex;
+    uint64_t targets;
+    uint64_t roots;  // Those that lead to one of `targets`.
+  };
+
+  void walk_block(const WalkIndex& index, VertexId start, std::span<const WalkIndex::Step> roots,
+                  const std::vector<uint64_t>& sets) {
+    std::array<uint64_t, kWordBitCount> roots_by_target{};
+    Visit first{start, 0, 0};
+    for (size_t root = 0; root < roots.size(); ++root) {
+      const uint64_t targets = sets[roots[root].id];
+      if (targets == 0) continue;
+      first.targets |= targets;
+      first.roots |= uint64_t{1} << root;
+      visit_bits(targets, [&](int target) { roots_by_target[target] |= uint64_t{1} << root; });
     }
-    if (any_target != 0) queue_.push_back(next);
+    if (first.targets == 0) return;
+    queue_.assign(1, first);
+    for (size_t position = 0; position < queue_.size(); ++position) {
+      const Visit visit = queue_[position];
+      for (const auto& [id, next] : index.steps[visit.vertex]) {
+        const uint64_t targets = visit.targets & sets[id];
+        if (targets == 0) continue;
+        uint64_t root_set = visit.roots;
+        if (targets != visit.targets && !std::has_single_bit(root_set)) {
+          root_set = 0;
+          visit_bits(targets, [&](int target) { root_set |= roots_by_target[target]; });
+        }
+        root_sets_[id] |= root_set;
+        found_words_[id / kWordBitCount] |= uint64_t{1} << id % kWordBitCount;
+        if (index.steps[next].empty() || (targets & ~reached_targets_[next]) == 0) continue;
+        reached_targets_[next] |= targets;
+        queue_.push_back({next, targets, root_set});
+      }
+    }
+    for (const Visit& visit : queue_) reached_targets_[visit.vertex] = 0;
   }
 
-  const ContextGraph& graph_;
-  size_t word_count_;
-  std::vector<uint64_t> target_sets_;  // Per context, one bit for each target that it leads to.
-  std::vector<uint64_t> walk_sets_;    // The same per entry of queue_, for its whole walk.
-  AdjacencyLists<ContextId> contexts_by_tail_;
-  std::vector<ContextId> visiting_roots_;
-  std::vector<ContextId> queue_;
+  std::span<const std::vector<uint64_t>> target_sets_;
+  std::vector<uint64_t> reached_targets_;  // By vertex.
+  std::vector<uint64_t> root_sets_;        // By context.
+  std::vector<uint64_t> found_words_;      // One bit per context with a root.
+  std::vector<ContextId> latest_roots_;    // By context, the last root whose list has it.
+  std::vector<Visit> queue_;
+  ContextId first_id_ = 0;
+  std::vector<std::vector<ContextId>> lists_;  // Of the router's contexts, from first_id_.
 };
 
 }  // namespace
 
-std::optional<ConflictGraph> build_conflict_graph(const ContextGraph& graph,
-                                                  const DeadlineCheck& is_expired) {
-  constexpr ContextId kDeadlineCheckInterval = 256;
-  DownstreamSearch search(graph);
-  ConflictGraph conflicts(graph.get_routed_count());
-  std::vector<size_t> downstream_counts;
-  std::vector<size_t> upstream_counts(conflicts.size());
-  size_t conflict_count = 0;
-  for (ContextId id = 0; id < conflicts.size(); ++id) {
-    if (id % kDeadlineCheckInterval == 0 && is_expired && is_expired()) return std::nullopt;
-    conflicts[id] = search.list_downstream_contexts(id);
-    downstream_counts.push_back(conflicts[id].size());
-    for (const ContextId other : conflicts[id]) ++upstream_counts[other];
-    conflict_count += conflicts[id].size();
-    if (conflict_count > kMaxConflictCount) return std::nullopt;
+ConflictGraph::ConflictGraph(std::vector<std::vector<ContextId>> lists)
+    : buffers_(std::move(lists)) {
+  lists_.assign(buffers_.begin(), buffers_.end());
+}
+
+void ConflictGraph::assign_subgraph(const ConflictGraph& graph, std::span<const ContextId> ids) {
+  std::vector<uint8_t> is_included(graph.size());
+  std::vector<ContextId> indexes(graph.size());
+  for (size_t index = 0; index < ids.size(); ++index) {
+    is_included[ids[index]] = 1;
+    indexes[ids[index]] = index;
   }
-  for (ContextId id = 0; id < conflicts.size(); ++id) {
-    conflicts[id].reserve(downstream_counts[id] + upstream_counts[id]);
-  }
-  for (ContextId id = 0; id < conflicts.size(); ++id) {
-    for (size_t index = 0; index < downstream_counts[id]; ++index) {
-      conflicts[conflicts[id][index]].push_back(id);
+  buffers_.resize(1);
+  std::vector<ContextId>& buffer = buffers_[0];
+  std::vector<size_t> offsets = {0};
+  for (const ContextId id : ids) {
+    const size_t capacity = offsets.back() + graph[id].size();
+    if (buffer.size() < capacity) buffer.resize(2 * capacity);
+    ContextId* end = buffer.data() + offsets.back();
+    for (const ContextId other : graph[id]) {
+      *end = other;
+      end += is_included[other];
     }
+    offsets.push_back(end - buffer.data());
   }
-  return conflicts;
+  for (ContextId& id : std::span(buffer).first(offsets.back())) id = indexes[id];
+  lists_.clear();
+  for (size_t index = 0; index < ids.size(); ++index) {
+    lists_.emplace_back(buffer.data() + offsets[index], buffer.data() + offsets[index + 1]);
+  }
+}
+
+bool ConflictGraph::find_conflicts(const ContextGraph& graph, const DeadlineCheck& is_expired) {
+  const std::vector<std::vector<uint64_t>> target_sets = compute_target_sets(graph);
+  const WalkIndex downstream(graph, &ContextArc::tail, &ContextArc::head);
+  const WalkIndex upstream(graph, &ContextArc::head, &ContextArc::tail);
+  lists_.assign(graph.get_routed_count(), {});
+  buffers_.resize(graph.get_router_count());
+  std::vector<std::unique_ptr<ConflictSearch>> searches(graph.get_threads().thread_count);
+  std::atomic<size_t> entry_count = 0;
+  std::atomic<bool> is_abandoned = false;
+  run_tasks(graph.get_router_count(), graph.get_threads(), [&](size_t router, size_t thread) {
+    if (entry_count > kMaxConflictEntryCount || (is_expired && is_expired())) is_abandoned = true;
+    if (is_abandoned) return;
+    if (!searches[thread]) searches[thread] = std::make_unique<ConflictSearch>(graph, target_sets);
+    ConflictSearch& search = *searches[thread];
+    const auto [first_id, end_id] = graph.get_routed_interval(router);
+    search.start_router(first_id, end_id);
+    for (ContextId id = first_id; id < end_id; ++id) {
+      const auto [tail, head] = graph.get_arc(id);
+      if (upstream.steps[head][0].id == id) {
+        search.add_conflicts(downstream, head, upstream.steps[head]);
+      }
+      if (downstream.steps[tail][0].id == id) {
+        search.add_conflicts(upstream, tail, downstream.steps[tail]);
+      }
+    }
+    size_t capacity = 0;
+    for (ContextId id = first_id; id < end_id; ++id) capacity += search.get_list_size(id);
+    std::vector<ContextId>& buffer = buffers_[router];
+    buffer.clear();
+    buffer.reserve(capacity);
+    for (ContextId id = first_id; id < end_id; ++id) {
+      const size_t offset = buffer.size();
+      search.append_list(id, buffer);
+      lists_[id] = std::span(buffer).subspan(offset);
+    }
+    entry_count += buffer.size();
+  });
+  if (is_abandoned) {
+    lists_.clear();
+    buffers_.clear();
+  }
+  return !is_abandoned;
 }
 
 }  // namespace flowstitch::controller

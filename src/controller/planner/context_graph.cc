@@ -4,6 +4,7 @@
 #include <array>
 
 #include "common/base/error.h"
+#include "controller/planner/parallel_passes.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -32,16 +33,36 @@ void ContextGraph::check_size(const Topology& topology) {
 }
 
 ContextGraph::ContextGraph(const Topology& topology, const Routing& routing,
-                           PathEndpoints endpoints)
+                           PathEndpoints endpoints, size_t thread_count)
     : router_count_(topology.get_router_count()),
       links_(topology.links),
       endpoints_(std::move(endpoints)),
       contexts_by_target_(router_count_) {
   index_links();
-  for (const RouterId target : endpoints_.edge_routers) {
-    contexts_by_target_[target] = trace_routes(routing, target);
+  group_targets(thread_count);
+  const auto trace_group = [&](std::span<const RouterId> targets) {
+    std::vector<uint8_t> is_routed(sorted_ids_.size());
+    std::vector<uint32_t> indexes;
+    for (const RouterId target : targets) {
+      trace_routes(routing, target, indexes);
+      for (const uint32_t index : indexes) is_routed[index] = 1;
+      contexts_by_target_[target].assign(indexes.rbegin(), indexes.rend());
+    }
+    return is_routed;
+  };
+  number_contexts(combine_parts(threads_, map_target_groups(*this, trace_group), std::bit_or()));
+}
+
+void ContextGraph::group_targets(size_t thread_count) {
+  constexpr size_t kMaxGroupCount = 8;
+  constexpr size_t kMinLinkVisitsPerGroup = 20'000;
+  const std::vector<RouterId>& targets = endpoints_.edge_routers;
+  target_groups_.resize(std::clamp<size_t>(targets.size() * links_.size() / kMinLinkVisitsPerGroup,
+                                           1, kMaxGroupCount));
+  for (size_t index = 0; index < targets.size(); ++index) {
+    target_groups_[index % target_groups_.size()].push_back(targets[index]);
   }
-  number_contexts();
+  threads_.thread_count = std::clamp<size_t>(thread_count, 1, target_groups_.size());
 }
 
 void ContextGraph::index_links() {
@@ -66,7 +87,8 @@ void ContextGraph::index_links() {
   sorted_ids_.resize(context_count);
 }
 
-std::vector<uint32_t> ContextGraph::trace_routes(const Routing& routing, RouterId target) const {
+void ContextGraph::trace_routes(const Routing& routing, RouterId target,
+                                std::vector<uint32_t>& indexes) const {
   // Per router, a linked list of the vertices through which traffic for `target` arrives.
   std::vector<VertexId> first_arrivals(router_count_, kNoVertex);
   std::vector<VertexId> next_arrivals(links_.size() + router_count_, kNoVertex);
@@ -76,7 +98,7 @@ std::vector<uint32_t> ContextGraph::trace_routes(const Routing& routing, RouterI
   if (!std::ranges::binary_search(endpoints_.local_routers, target)) {
     first_arrivals[target] = kNoVertex;
   }
-  std::vector<uint32_t> indexes;
+  indexes.clear();
   std::vector<uint32_t> ports;
   const std::span<const RouterId> routers = routing.get_routers_by_distance(target);
   for (size_t rank = routers.size(); rank-- > 0;) {
@@ -94,20 +116,16 @@ std::vector<uint32_t> ContextGraph::trace_routes(const Routing& routing, RouterI
       for (const uint32_t port : ports) indexes.push_back(first_sorted_indexes_[tail] + port);
     }
   }
-  return {indexes.rbegin(), indexes.rend()};
 }
 
-void ContextGraph::number_contexts() {
-  std::vector<uint8_t> is_routed(sorted_ids_.size());
-  for (const std::vector<uint32_t>& indexes : contexts_by_target_) {
-    for (const uint32_t index : indexes) is_routed[index] = 1;
-  }
+void ContextGraph::number_contexts(std::span<const uint8_t> is_routed) {
   routed_count_ = std::ranges::count(is_routed, 1);
   contexts_.resize(sorted_ids_.size());
   arcs_.resize(sorted_ids_.size());
   ContextId next_routed_id = 0;
   ContextId next_spare_id = routed_count_;
   for (RouterId router = 0; router < router_count_; ++router) {
+    first_routed_ids_.push_back(next_routed_id);
     for (const VertexId tail : incoming_vertices_[router]) {
       const RouterId previous = tail < links_.size() ? links_[tail].source : kNoRouter;
       for (uint32_t port = 0; port < get_degree(router) + kExitHops.size(); ++port) {
@@ -122,9 +140,10 @@ void ContextGraph::number_contexts() {
       }
     }
   }
-  for (std::vector<uint32_t>& indexes : contexts_by_target_) {
-    for (uint32_t& index : indexes) index = sorted_ids_[index];
-  }
+  first_routed_ids_.push_back(next_routed_id);
+  run_tasks(router_count_, threads_, [&](size_t target, size_t) {
+    for (uint32_t& index : contexts_by_target_[target]) index = sorted_ids_[index];
+  });
 }
 
 ContextId ContextGraph::find_context(const Context& context) const {

@@ -4,9 +4,11 @@
 
 #include <cstdint>
 #include <span>
+#include <utility>
 #include <vector>
 
 #include "common/base/context.h"
+#include "common/base/parallel.h"
 #include "common/topology/routing.h"
 
 namespace flowstitch::controller {
@@ -37,7 +39,8 @@ class ContextGraph {
   // Throws InputError if `topology` exceeds kMaxPlannedRouterCount or kMaxContextCount.
   static void check_size(const Topology& topology);
 
-  ContextGraph(const Topology& topology, const Routing& routing, PathEndpoints endpoints);
+  ContextGraph(const Topology& topology, const Routing& routing, PathEndpoints endpoints,
+               size_t thread_count = 1);
 
   size_t get_router_count() const { return router_count_; }
   size_t get_link_count() const { return links_.size(); }
@@ -48,6 +51,11 @@ class ContextGraph {
   // Indexed by VertexId.
   const std::vector<Link>& get_links() const { return links_; }
 
+  // For passes over this graph. A small graph has one thread, because starting more takes longer.
+  const ThreadOptions& get_threads() const { return threads_; }
+  // A partition of the edge routers that does not depend on the thread count. Not empty.
+  const std::vector<std::vector<RouterId>>& get_target_groups() const { return target_groups_; }
+
   VertexId get_ingress_vertex(RouterId router) const { return links_.size() + router; }
   VertexId get_egress_vertex(RouterId router) const {
     return links_.size() + router_count_ + router;
@@ -56,6 +64,11 @@ class ContextGraph {
   const Context& get_context(ContextId id) const { return contexts_[id]; }
   RouterId get_router(ContextId id) const { return contexts_[id].router; }
   const ContextArc& get_arc(ContextId id) const { return arcs_[id]; }
+
+  // The first routed context of `router`, and the id after its last one.
+  std::pair<ContextId, ContextId> get_routed_interval(size_t router) const {
+    return {first_routed_ids_[router], first_routed_ids_[router + 1]};
+  }
 
   // All contexts, ascending by Context::pack().
   std::span<const ContextId> get_sorted_ids() const { return sorted_ids_; }
@@ -70,9 +83,10 @@ class ContextGraph {
 
  private:
   void index_links();
-  // Returns indexes into sorted_ids_.
-  std::vector<uint32_t> trace_routes(const Routing& routing, RouterId target) const;
-  void number_contexts();
+  void group_targets(size_t thread_count);
+  // Sets `indexes`, which refer to sorted_ids_, in the reverse order of get_contexts_toward.
+  void trace_routes(const Routing& routing, RouterId target, std::vector<uint32_t>& indexes) const;
+  void number_contexts(std::span<const uint8_t> is_routed);
   uint32_t get_degree(RouterId router) const {
     return first_links_[router + 1] - first_links_[router];
   }
@@ -94,6 +108,9 @@ class ContextGraph {
   std::vector<Context> contexts_;
   std::vector<ContextArc> arcs_;
   size_t routed_count_ = 0;
+  std::vector<ContextId> first_routed_ids_;  // By router.
+  ThreadOptions threads_;
+  std::vector<std::vector<RouterId>> target_groups_;
   std::vector<std::vector<ContextId>> contexts_by_target_;
 };
 

@@ -86,8 +86,9 @@ ControlObjective::Widths ControlObjective::measure_widths(const RangesByContext&
                                                    additive.widths.begin(), 0.0);
   double gap_share = (flow_count_ - owned_count) / std::max(flow_count_, 1.0);
   if (!additive.is_exact && !paths_.planned_paths.empty()) {
-    gap_share =
-        std::min(gap_share, compute_uncovered_share(paths_.planned_paths, round_to_slices(ranges)));
+    gap_share = std::min(
+        gap_share, compute_uncovered_share(paths_.planned_paths,
+                                           round_to_slices(ranges, problem_.graph.get_threads())));
   }
   return {owned, std::move(additive.widths), gap_share};
 }
@@ -162,8 +163,8 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges,
   assessment.has_gap =
       assessment.evaluation.min_coverage < 1 && assessment.evaluation.peak_utilization <= 1;
   if (problem_.total_flow_count >= 1) {
-    const double unplanned_path_gap =
-        compute_uncovered_share(paths_.unplanned_paths, round_to_slices(ranges));
+    const double unplanned_path_gap = compute_uncovered_share(
+        paths_.unplanned_paths, round_to_slices(ranges, problem_.graph.get_threads()));
     const double unplanned_gap_share = std::min(unplanned_flow_share_, 1.0) * unplanned_path_gap;
     assessment.cost += weigh_epochs(remaining_shares_) * (widths.gap_share + unplanned_gap_share);
     assessment.has_gap |= unplanned_path_gap > 0;

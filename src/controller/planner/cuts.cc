@@ -39,17 +39,17 @@ bool are_walks_covered_in_order(const ContextGraph& graph, std::span<const HashR
 
 }  // namespace
 
-CutSlices find_cut_slices(const ContextGraph& graph, std::span<const uint64_t> masks) {
-  CutSlices cuts{~uint64_t{0}, std::vector<uint64_t>(graph.get_vertex_count())};
-  std::vector<uint64_t>& reached = cuts.upstream_masks;
+CutSlices find_cut_slices(const ContextGraph& graph, std::span<const SliceMask> masks) {
+  CutSlices cuts{~SliceMask(), SliceMasks(graph.get_vertex_count())};
+  SliceMasks& reached = cuts.upstream_masks;
   for (RouterId router = 0; router < graph.get_router_count(); ++router) {
-    reached[graph.get_ingress_vertex(router)] = ~uint64_t{0};
+    reached[graph.get_ingress_vertex(router)] = ~SliceMask();
   }
-  for (uint64_t changes = 1; changes != 0;) {
-    changes = 0;
+  for (SliceMask changes = ~SliceMask(); !changes.is_empty();) {
+    changes = SliceMask();
     for (ContextId id = 0; id < masks.size(); ++id) {
       const ContextArc arc = graph.get_arc(id);
-      const uint64_t added = reached[arc.tail] & ~masks[id] & ~reached[arc.head];
+      const SliceMask added = reached[arc.tail] & ~masks[id] & ~reached[arc.head];
       reached[arc.head] |= added;
       changes |= added;
     }
@@ -62,10 +62,10 @@ CutSlices find_cut_slices(const ContextGraph& graph, std::span<const uint64_t> m
 
 bool has_uncovered_walk(const ContextGraph& graph, const RangesByContext& ranges) {
   if (are_walks_covered_in_order(graph, ranges)) return false;
-  return std::ranges::any_of(SliceGroup::list_groups(ranges), [&](const SliceGroup& group) {
-    HashRanges uncovered;
-    group.append_ranges(~find_cut_slices(graph, group.compute_masks(ranges)).mask, uncovered);
-    return !uncovered.empty();
+  const ThreadOptions& threads = graph.get_threads();
+  return std::ranges::any_of(SliceGroup::list_groups(ranges, threads), [&](const auto& group) {
+    return group.compute_share(~find_cut_slices(graph, group.compute_masks(ranges, threads)).mask) >
+           0;
   });
 }
 
@@ -103,24 +103,18 @@ AdditiveWidths compute_additive_widths(const ContextGraph& graph, const RangesBy
   const std::span routed_ranges = std::span(ranges).first(graph.get_routed_count());
   std::vector<double> widths(routed_ranges.size());
   bool is_exact = true;
-  HashRanges counted;
-  for (const SliceGroup& group : SliceGroup::list_groups(routed_ranges)) {
-    const auto compute_share = [&](uint64_t mask) {
-      counted.clear();
-      group.append_ranges(mask, counted);
-      return compute_hash_share(counted);
-    };
-    const std::vector<uint64_t> masks = group.compute_masks(routed_ranges);
-    const uint64_t cut_mask = find_cut_slices(graph, masks).mask;
-    const double cut_share = compute_share(cut_mask);
+  for (const SliceGroup& group : SliceGroup::list_groups(routed_ranges, graph.get_threads())) {
+    const SliceMasks masks = group.compute_masks(routed_ranges, graph.get_threads());
+    const SliceMask cut_mask = find_cut_slices(graph, masks).mask;
+    const double cut_share = group.compute_share(cut_mask);
     for (ContextId id = 0; id < widths.size(); ++id) {
       if (graph.get_context(id).previous == kNoRouter) widths[id] += cut_share;
     }
-    if (compute_share(~cut_mask) == 0) continue;
-    const std::vector<uint64_t> upstream = unite_path_masks(graph, masks, Direction::kUpstream);
+    if (group.compute_share(~cut_mask) == 0) continue;
+    const SliceMasks upstream = unite_path_masks(graph, masks, Direction::kUpstream);
     for (ContextId id = 0; id < widths.size(); ++id) {
-      widths[id] += compute_share(masks[id] & ~upstream[id] & ~cut_mask);
-      is_exact &= (masks[id] & upstream[id] & ~cut_mask) == 0;
+      widths[id] += group.compute_share(masks[id] & ~upstream[id] & ~cut_mask);
+      is_exact &= (masks[id] & upstream[id] & ~cut_mask).is_empty();
     }
   }
   return {std::move(widths), is_exact};

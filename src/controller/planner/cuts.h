@@ -5,20 +5,19 @@
 #include <span>
 #include <vector>
 
-#include "controller/planner/planning_problem.h"
 #include "controller/planner/pricing.h"
+#include "controller/planner/slice_masks.h"
 
 namespace flowstitch::controller {
 
-// Each bit stands for one slice.
 struct CutSlices {
-  uint64_t mask = 0;  // The slices whose owners are a cut.
+  SliceMask mask;  // The slices whose owners are a cut.
   // By vertex, the slices in which a walk from an ingress reaches it without crossing an owner.
-  std::vector<uint64_t> upstream_masks;
+  SliceMasks upstream_masks;
 };
 
 // `masks` has the slices that each context owns. Walks use no context beyond its end.
-CutSlices find_cut_slices(const ContextGraph& graph, std::span<const uint64_t> masks);
+CutSlices find_cut_slices(const ContextGraph& graph, std::span<const SliceMask> masks);
 
 // True if a walk, spare contexts included, reaches an exit without crossing an owner of some hash.
 bool has_uncovered_walk(const ContextGraph& graph, const RangesByContext& ranges);

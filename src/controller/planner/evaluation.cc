@@ -6,6 +6,7 @@
 #include "common/base/hash_ranges.h"
 #include "controller/planner/cuts.h"
 #include "controller/planner/overlap.h"
+#include "controller/planner/parallel_passes.h"
 #include "controller/planner/path_coverage.h"
 #include "controller/planner/union_coverage.h"
 
@@ -13,7 +14,8 @@ namespace flowstitch::controller {
 
 std::vector<double> compute_widths(const ContextGraph& graph, const RangesByContext& ranges) {
   std::vector<double> widths(graph.get_routed_count());
-  for (ContextId id = 0; id < widths.size(); ++id) widths[id] = compute_hash_share(ranges[id]);
+  visit_indexes(graph.get_threads(), widths.size(),
+                [&](size_t id) { widths[id] = compute_hash_share(ranges[id]); });
   return widths;
 }
 
@@ -35,10 +37,11 @@ double compute_peak_utilization(const PlanInput& input, std::span<const double> 
   return peak;
 }
 
-PlanEvaluation evaluate_ranges(const PlanningProblem& problem, const RangesByContext& ranges) {
+PlanEvaluation evaluate_ranges(const PlanningProblem& problem, const RangesByContext& ranges,
+                               bool is_disjoint) {
   std::vector<double> widths = compute_widths(problem.graph, ranges);
   PlanEvaluation evaluation;
-  evaluation.has_overlap = has_overlap(problem.graph, ranges);
+  evaluation.has_overlap = !is_disjoint && has_overlap(problem.graph, ranges);
   evaluation.router_loads = compute_router_loads(problem, widths);
   evaluation.peak_utilization = compute_peak_utilization(problem.input, evaluation.router_loads);
   AdditiveWidths additive{std::move(widths)};

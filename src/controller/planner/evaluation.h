@@ -17,6 +17,8 @@ std::vector<double> compute_router_loads(const PlanningProblem& problem,
 
 double compute_peak_utilization(const PlanInput& input, std::span<const double> router_loads);
 
-PlanEvaluation evaluate_ranges(const PlanningProblem& problem, const RangesByContext& ranges);
+// With `is_disjoint`, the caller knows that `ranges` has no overlap.
+PlanEvaluation evaluate_ranges(const PlanningProblem& problem, const RangesByContext& ranges,
+                               bool is_disjoint = false);
 
 }  // namespace flowstitch::controller

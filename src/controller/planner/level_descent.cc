@@ -66,6 +66,7 @@ class LevelDescent {
       for (Level step = kFirstStep; step > 0; step /= kStepDivisor) {
         for (const Level signed_step : {step, -step}) move_single_variables(signed_step);
         for (const Level signed_step : {step, -step}) move_tied_variables(signed_step);
+        if (cycle > 0 && is_expired && is_expired()) return levels_;
       }
       if (cycle_gain_ <= kMinRelativeCycleGain * sum_recording_router_costs()) break;
       if (is_expired && is_expired()) break;

@@ -198,7 +198,11 @@ std::optional<size_t> LinearProgram::select_entering_column(size_t row,
       [&](size_t column) { return -tableau_[row][column]; });
 }
 
-size_t LinearProgram::get_pivot_limit() const { return 20 * (bounds_.size() + objective_.size()); }
+bool LinearProgram::can_pivot(size_t pivot_count) const {
+  constexpr size_t kDeadlineCheckInterval = 32;
+  if ((pivot_count + 1) % kDeadlineCheckInterval == 0 && is_expired_ && is_expired_()) return false;
+  return pivot_count <= 20 * (bounds_.size() + objective_.size());
+}
 
 bool LinearProgram::run_dual_simplex() {
   // Reflected costs make the present basis dual feasible even after columns were added.
@@ -207,7 +211,7 @@ bool LinearProgram::run_dual_simplex() {
     costs.push_back(-std::abs(cost) - draw_perturbation(random_));
   }
   std::vector<double> weights(values_.size(), 1);
-  for (size_t pivot_count = 0; pivot_count <= get_pivot_limit(); ++pivot_count) {
+  for (size_t pivot_count = 0; can_pivot(pivot_count); ++pivot_count) {
     const std::optional<size_t> row = select_violation(values_, -1, weights);
     if (!row) return true;
     const std::optional<size_t> column = select_entering_column(*row, costs);
@@ -225,7 +229,7 @@ bool LinearProgram::run_dual_simplex() {
 
 bool LinearProgram::run_primal_simplex() {
   std::vector<double> weights(reduced_costs_.size(), 1);
-  for (size_t pivot_count = 0; pivot_count <= get_pivot_limit(); ++pivot_count) {
+  for (size_t pivot_count = 0; can_pivot(pivot_count); ++pivot_count) {
     const std::optional<size_t> column = select_violation(reduced_costs_, 1, weights);
     if (!column) return true;
     const std::optional<size_t> row = select_leaving_row(*column);
@@ -286,11 +290,13 @@ void LinearProgram::rebuild_tableau() {
   }
 }
 
-bool LinearProgram::solve() {
+bool LinearProgram::solve(const std::function<bool()>& is_expired) {
+  is_expired_ = is_expired;
   const auto find_optimum = [&] {
     return run_dual_simplex() && run_primal_simplex() && is_accurate();
   };
   if (find_optimum()) return true;
+  if (is_expired && is_expired()) return false;
   rebuild_tableau();
   if (find_optimum()) return true;
   reset_basis();

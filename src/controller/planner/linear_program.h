@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <random>
 #include <span>
@@ -23,8 +24,8 @@ class LinearProgram {
   void remove_column(size_t column);  // Requires !is_column_basic(column).
   void set_objective(std::vector<double> objective);
 
-  // Returns false if it found no optimum; the values and duals are then unusable.
-  bool solve();
+  // Returns false if it found no optimum in time; the values and duals are then unusable.
+  bool solve(const std::function<bool()>& is_expired = {});
 
   double get_value(size_t column) const;
   double get_dual(size_t row) const;  // Not negative.
@@ -52,7 +53,7 @@ class LinearProgram {
   std::optional<size_t> select_entering_column(size_t row, std::span<const double> costs) const;
   bool run_dual_simplex();
   bool run_primal_simplex();
-  size_t get_pivot_limit() const;
+  bool can_pivot(size_t pivot_count) const;
   bool is_accurate() const;
   void reset_basis();
   // Recomputes the tableau of the present basis from the matrix, which removes rounding errors.
@@ -71,6 +72,7 @@ class LinearProgram {
   std::vector<Position> slack_positions_;
   std::vector<Position> column_positions_;
   std::minstd_rand random_;
+  std::function<bool()> is_expired_;
 };
 
 }  // namespace flowstitch::controller

@@ -175,7 +175,7 @@ void MasterProblem::add_violated_path_rows(MasterSolution& solution, double clai
 
 std::optional<MasterSolution> MasterProblem::solve() {
   do {
-    if (!program_.solve()) return std::nullopt;
+    if (!program_.solve(problem_.deadline_check)) return std::nullopt;
   } while (add_violated_budget_rows());
   MasterSolution solution;
   for (size_t index = 0; index < columns_.size(); ++index) {

@@ -259,15 +259,15 @@ std::string write_offline_plan(const OfflinePlanRequest& request) {
   report.full_coverage_budgets =
       planner.compute_full_coverage_budgets(input, make_deadline(kBudgetSearchTimeShare));
   const double plan_share = 1 - 2 * kAlternativeTimeShare;
-  report.plan = planner.solve(input, make_deadline(0.5), make_deadline(plan_share));
+  report.plan =
+      planner.solve(input, [&](double share) { return make_deadline(share * plan_share); });
   if (report.plan.evaluation.min_coverage < kFullCoverage) {
     const int64_t remaining_us =
         solve_start_us + convert_to_us(solve_seconds) - read_clock_us(CLOCK_MONOTONIC);
     const double limit_seconds = convert_to_seconds(remaining_us) / 2;
-    report.alternatives =
-        solve_alternatives(input, request.options, report.plan, [&](double share) {
-          return make_deadline_check(CLOCK_MONOTONIC, convert_to_us(share * limit_seconds));
-        });
+    report.alternatives = solve_alternatives(planner, input, report.plan, [&](double share) {
+      return make_deadline_check(CLOCK_MONOTONIC, convert_to_us(share * limit_seconds));
+    });
   }
   if (report.plan.limiting_routers.empty() && report.alternatives) {
     report.plan.limiting_routers = rank_by_budget_increase(input, report);

@@ -104,6 +104,7 @@ OnlinePlanner::OnlinePlanner(const PlannerOptions& options, size_t router_count,
                              std::span<const Demand> prior_demands)
     : options_(options),
       edge_routers_(std::move(edge_routers)),
+      routes_(options.thread_count),
       matrix_(router_count, prior_demands) {}
 
 void OnlinePlanner::set_topology(const Topology& topology) {

@@ -44,6 +44,8 @@ class OnlinePlanner {
   // Must precede all other calls.
   void set_topology(const Topology& topology);
   void fit_traffic(std::span<const ContextLoad> loads);
+  // Does the work of the next search or repair that depends only on the routes.
+  void prepare_search() { routes_.get_conflicts({}); }
   // The traffic matrix on the present routes, ascending by Context::pack().
   std::vector<ContextLoad> list_model_loads() const;
 

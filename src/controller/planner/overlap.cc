@@ -1,18 +1,12 @@
 #include "controller/planner/overlap.h"
 
 #include <algorithm>
-#include <bit>
 
 #include "common/base/hash_ranges.h"
+#include "controller/planner/parallel_passes.h"
 
 namespace flowstitch::controller {
 namespace {
-
-constexpr size_t kGroupSliceCount = 64;
-
-uint64_t get_low_bits(size_t bit_count) {
-  return bit_count >= kGroupSliceCount ? ~uint64_t{0} : (uint64_t{1} << bit_count) - 1;
-}
 
 // True if the ranges ascend along every path, which rules out overlap in a single pass.
 bool are_ranges_ascending(const ContextGraph& graph, std::span<const HashRanges> ranges) {
@@ -20,99 +14,60 @@ bool are_ranges_ascending(const ContextGraph& graph, std::span<const HashRanges>
   for (ContextId id = 0; id < ranges.size(); ++id) {
     if (!ranges[id].empty()) hulls[id] = {ranges[id].front().begin, ranges[id].back().end};
   }
-  std::vector<uint64_t> downstream_begins(graph.get_vertex_count());
-  for (const RouterId target : graph.get_endpoints().edge_routers) {
-    std::ranges::fill(downstream_begins, kHashSpaceSize);
-    for (const ContextId id : graph.get_contexts_toward(target)) {
-      const ContextArc arc = graph.get_arc(id);
-      if (hulls[id].end > downstream_begins[arc.head]) return false;
-      downstream_begins[arc.tail] = std::min(
-          downstream_begins[arc.tail], std::min(downstream_begins[arc.head], hulls[id].begin));
+  const auto count_descents = [&](std::span<const RouterId> targets) {
+    std::vector<uint64_t> downstream_begins(graph.get_vertex_count());
+    for (const RouterId target : targets) {
+      std::ranges::fill(downstream_begins, kHashSpaceSize);
+      for (const ContextId id : graph.get_contexts_toward(target)) {
+        const ContextArc arc = graph.get_arc(id);
+        if (hulls[id].end > downstream_begins[arc.head]) return 1;
+        downstream_begins[arc.tail] = std::min(
+            downstream_begins[arc.tail], std::min(downstream_begins[arc.head], hulls[id].begin));
+      }
     }
-  }
-  return true;
+    return 0;
+  };
+  return std::ranges::max(map_target_groups(graph, count_descents)) == 0;
 }
 
 }  // namespace
 
-std::vector<uint64_t> list_slice_bounds(std::span<const HashRanges> ranges) {
-  std::vector<uint64_t> bounds = {0, kHashSpaceSize};
-  for (const HashRanges& context_ranges : ranges) {
-    for (const HashRange& range : context_ranges) {
-      bounds.insert(bounds.end(), {range.begin, range.end});
-    }
-  }
-  std::ranges::sort(bounds);
-  bounds.erase(std::ranges::unique(bounds).begin(), bounds.end());
-  return bounds;
-}
-
-std::vector<SliceGroup> SliceGroup::list_groups(std::span<const HashRanges> ranges) {
-  const std::vector<uint64_t> bounds = list_slice_bounds(ranges);
-  std::vector<SliceGroup> groups;
-  for (size_t first = 0; first + 1 < bounds.size(); first += kGroupSliceCount) {
-    const size_t bound_count = std::min(kGroupSliceCount + 1, bounds.size() - first);
-    groups.emplace_back(std::span(bounds).subspan(first, bound_count));
-  }
-  return groups;
-}
-
-std::vector<uint64_t> SliceGroup::compute_masks(std::span<const HashRanges> ranges) const {
-  const auto get_mask_below = [&](uint64_t hash) {
-    return get_low_bits(std::lower_bound(bounds_.begin(), bounds_.end() - 1, hash) -
-                        bounds_.begin());
-  };
-  std::vector<uint64_t> masks(ranges.size());
-  for (size_t index = 0; index < ranges.size(); ++index) {
-    for (const HashRange& range : ranges[index]) {
-      if (range.end <= bounds_.front() || range.begin >= bounds_.back()) continue;
-      masks[index] |= get_mask_below(range.end) & ~get_mask_below(range.begin);
-    }
-  }
-  return masks;
-}
-
-void SliceGroup::append_ranges(uint64_t mask, HashRanges& ranges) const {
-  for (mask &= get_low_bits(bounds_.size() - 1); mask != 0;) {
-    const int first = std::countr_zero(mask);
-    const int end = first + std::countr_one(mask >> first);
-    append_range({bounds_[first], bounds_[end]}, ranges);
-    mask &= ~get_low_bits(end);
-  }
-}
-
-std::vector<uint64_t> unite_path_masks(const ContextGraph& graph, std::span<const uint64_t> masks,
-                                       Direction direction) {
-  std::vector<uint64_t> unions(graph.get_routed_count());
-  std::vector<uint64_t> vertex_masks(graph.get_vertex_count());
-  const auto propagate_mask = [&](ContextId id, VertexId from, VertexId to) {
-    unions[id] |= vertex_masks[from];
-    vertex_masks[to] |= vertex_masks[from] | masks[id];
-  };
-  for (const RouterId target : graph.get_endpoints().edge_routers) {
-    std::ranges::fill(vertex_masks, 0);
-    const std::span<const ContextId> ids = graph.get_contexts_toward(target);
-    if (direction == Direction::kDownstream) {
-      for (const ContextId id : ids) {
-        propagate_mask(id, graph.get_arc(id).head, graph.get_arc(id).tail);
-      }
-    } else {
-      for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
-        propagate_mask(*id, graph.get_arc(*id).tail, graph.get_arc(*id).head);
+SliceMasks unite_path_masks(const ContextGraph& graph, std::span<const SliceMask> masks,
+                            Direction direction) {
+  const auto unite_group = [&](std::span<const RouterId> targets) {
+    SliceMasks unions(graph.get_routed_count());
+    SliceMasks vertex_masks(graph.get_vertex_count());
+    const auto propagate_mask = [&](ContextId id, VertexId from, VertexId to) {
+      const SliceMask mask = vertex_masks[from];
+      unions[id] |= mask;
+      vertex_masks[to] |= mask | masks[id];
+    };
+    for (const RouterId target : targets) {
+      std::ranges::fill(vertex_masks, SliceMask());
+      const std::span<const ContextId> ids = graph.get_contexts_toward(target);
+      if (direction == Direction::kDownstream) {
+        for (const ContextId id : ids) {
+          propagate_mask(id, graph.get_arc(id).head, graph.get_arc(id).tail);
+        }
+      } else {
+        for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
+          propagate_mask(*id, graph.get_arc(*id).tail, graph.get_arc(*id).head);
+        }
       }
     }
-  }
-  return unions;
+    return unions;
+  };
+  return combine_parts(graph.get_threads(), map_target_groups(graph, unite_group), std::bit_or());
 }
 
 bool has_overlap(const ContextGraph& graph, const RangesByContext& ranges) {
   const std::span routed_ranges = std::span(ranges).first(graph.get_routed_count());
   if (are_ranges_ascending(graph, routed_ranges)) return false;
-  for (const SliceGroup& group : SliceGroup::list_groups(routed_ranges)) {
-    const std::vector<uint64_t> masks = group.compute_masks(routed_ranges);
-    const std::vector<uint64_t> downstream = unite_path_masks(graph, masks, Direction::kDownstream);
+  for (const SliceGroup& group : SliceGroup::list_groups(routed_ranges, graph.get_threads())) {
+    const SliceMasks masks = group.compute_masks(routed_ranges, graph.get_threads());
+    const SliceMasks downstream = unite_path_masks(graph, masks, Direction::kDownstream);
     for (ContextId id = 0; id < masks.size(); ++id) {
-      if ((masks[id] & downstream[id]) != 0) return true;
+      if (!(masks[id] & downstream[id]).is_empty()) return true;
     }
   }
   return false;
@@ -130,14 +85,14 @@ void restore_frozen_ranges(const PlanningProblem& problem, RangesByContext& rang
     if (id < frozen_ranges.size()) frozen_ranges[id] = ranges[id];
   }
   if (problem.options.allow_overlap) return;
-  for (const SliceGroup& group : SliceGroup::list_groups(frozen_ranges)) {
-    const std::vector<uint64_t> masks = group.compute_masks(frozen_ranges);
-    const std::vector<uint64_t> upstream = unite_path_masks(graph, masks, Direction::kUpstream);
-    const std::vector<uint64_t> downstream = unite_path_masks(graph, masks, Direction::kDownstream);
+  for (const SliceGroup& group : SliceGroup::list_groups(frozen_ranges, graph.get_threads())) {
+    const SliceMasks masks = group.compute_masks(frozen_ranges, graph.get_threads());
+    const SliceMasks upstream = unite_path_masks(graph, masks, Direction::kUpstream);
+    const SliceMasks downstream = unite_path_masks(graph, masks, Direction::kDownstream);
     for (ContextId id = 0; id < masks.size(); ++id) {
       const bool is_frozen = problem.get_mode(id) == RouterMode::kFrozen;
-      const uint64_t conflict_mask = upstream[id] | (is_frozen ? 0 : downstream[id]);
-      if (conflict_mask == 0 || ranges[id].empty()) continue;
+      const SliceMask conflict_mask = is_frozen ? upstream[id] : upstream[id] | downstream[id];
+      if (conflict_mask.is_empty() || ranges[id].empty()) continue;
       HashRanges conflicts;
       group.append_ranges(conflict_mask, conflicts);
       ranges[id] = subtract_ranges(ranges[id], conflicts);

@@ -5,6 +5,8 @@
 #include <limits>
 #include <tuple>
 
+#include "controller/planner/parallel_passes.h"
+
 namespace flowstitch::controller {
 namespace {
 
@@ -70,20 +72,27 @@ std::pair<double, double> compute_min_coverages(const ContextGraph& graph,
   std::vector<Pair> widths(first_widths.size());
   for (ContextId id = 0; id < widths.size(); ++id)
     widths[id] = Pair{first_widths[id], second_widths[id]};
-  std::vector<Pair> suffixes(graph.get_vertex_count());
-  Pair minimum = {1, 1};
-  for (const RouterId target : graph.get_endpoints().edge_routers) {
-    std::ranges::fill(suffixes, Pair{kUnreachable, kUnreachable});
-    suffixes[graph.get_egress_vertex(target)] = Pair{0, 0};
-    for (const ContextId id : graph.get_contexts_toward(target)) {
-      const ContextArc arc = graph.get_arc(id);
-      suffixes[arc.tail] = get_minimum(suffixes[arc.tail], widths[id] + suffixes[arc.head]);
+  const auto search_group = [&](std::span<const RouterId> targets) {
+    std::vector<Pair> suffixes(graph.get_vertex_count());
+    Pair minimum = {1, 1};
+    for (const RouterId target : targets) {
+      std::ranges::fill(suffixes, Pair{kUnreachable, kUnreachable});
+      suffixes[graph.get_egress_vertex(target)] = Pair{0, 0};
+      for (const ContextId id : graph.get_contexts_toward(target)) {
+        const ContextArc arc = graph.get_arc(id);
+        suffixes[arc.tail] = get_minimum(suffixes[arc.tail], widths[id] + suffixes[arc.head]);
+      }
+      for (const RouterId source : graph.get_endpoints().edge_routers) {
+        minimum = get_minimum(minimum, suffixes[graph.get_ingress_vertex(source)]);
+      }
     }
-    for (const RouterId source : graph.get_endpoints().edge_routers) {
-      minimum = get_minimum(minimum, suffixes[graph.get_ingress_vertex(source)]);
-    }
+    return std::pair<double, double>(double{minimum[0]}, double{minimum[1]});
+  };
+  std::pair<double, double> minimums(1, 1);
+  for (const auto& [first, second] : map_target_groups(graph, search_group)) {
+    minimums = {std::min(minimums.first, first), std::min(minimums.second, second)};
   }
-  return {double{minimum[0]}, double{minimum[1]}};
+  return minimums;
 }
 
 std::vector<CoveredPath> find_worst_paths(const ContextGraph& graph, std::span<const double> widths,
@@ -109,31 +118,39 @@ std::vector<CoveredPath> find_worst_paths(const ContextGraph& graph, std::span<c
 std::vector<double> compute_soft_minimum_gradient(const ContextGraph& graph,
                                                   std::span<const double> widths, double cap,
                                                   double scale) {
-  std::vector<double> factors;
-  for (const double width : widths) factors.push_back(std::exp(-width / scale));
-  std::vector<double> gradient(widths.size());
-  std::vector<double> prefix_sums(graph.get_vertex_count());
-  std::vector<double> suffix_sums(graph.get_vertex_count());
-  double weight_sum = std::exp(-cap / scale);
-  for (const RouterId target : graph.get_endpoints().edge_routers) {
-    const std::span<const ContextId> ids = graph.get_contexts_toward(target);
-    std::ranges::fill(suffix_sums, 0);
-    suffix_sums[graph.get_egress_vertex(target)] = 1;
-    for (const ContextId id : ids) {
-      suffix_sums[graph.get_arc(id).tail] += factors[id] * suffix_sums[graph.get_arc(id).head];
+  std::vector<double> factors(widths.size());
+  visit_indexes(graph.get_threads(), widths.size(),
+                [&](size_t id) { factors[id] = std::exp(-widths[id] / scale); });
+  // The result has one more element, which is the weight of all paths.
+  const auto weigh_group = [&](std::span<const RouterId> targets) {
+    std::vector<double> weights(widths.size() + 1);
+    std::vector<double> prefix_sums(graph.get_vertex_count());
+    std::vector<double> suffix_sums(graph.get_vertex_count());
+    for (const RouterId target : targets) {
+      const std::span<const ContextId> ids = graph.get_contexts_toward(target);
+      std::ranges::fill(suffix_sums, 0);
+      suffix_sums[graph.get_egress_vertex(target)] = 1;
+      for (const ContextId id : ids) {
+        suffix_sums[graph.get_arc(id).tail] += factors[id] * suffix_sums[graph.get_arc(id).head];
+      }
+      std::ranges::fill(prefix_sums, 0);
+      for (const RouterId source : graph.get_endpoints().edge_routers) {
+        prefix_sums[graph.get_ingress_vertex(source)] = 1;
+        weights.back() += suffix_sums[graph.get_ingress_vertex(source)];
+      }
+      for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
+        const ContextArc arc = graph.get_arc(*id);
+        const double weight = prefix_sums[arc.tail] * factors[*id];
+        prefix_sums[arc.head] += weight;
+        weights[*id] += weight * suffix_sums[arc.head];
+      }
     }
-    std::ranges::fill(prefix_sums, 0);
-    for (const RouterId source : graph.get_endpoints().edge_routers) {
-      prefix_sums[graph.get_ingress_vertex(source)] = 1;
-      weight_sum += suffix_sums[graph.get_ingress_vertex(source)];
-    }
-    for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
-      const ContextArc arc = graph.get_arc(*id);
-      const double weight = prefix_sums[arc.tail] * factors[*id];
-      prefix_sums[arc.head] += weight;
-      gradient[*id] += weight * suffix_sums[arc.head];
-    }
-  }
+    return weights;
+  };
+  std::vector<double> gradient =
+      combine_parts(graph.get_threads(), map_target_groups(graph, weigh_group), std::plus());
+  const double weight_sum = gradient.back() + std::exp(-cap / scale);
+  gradient.pop_back();
   for (double& weight : gradient) weight /= weight_sum;
   return gradient;
 }

@@ -1,6 +1,5 @@
 #include "controller/planner/path_sample.h"
 
-#include <bit>
 #include <random>
 
 namespace flowstitch::controller {
@@ -78,9 +77,9 @@ PathSample draw_path_sample(const ContextGraph& graph, const Routing& routing,
 double compute_uncovered_share(const std::vector<ContextPath>& paths, const SliceMasks& masks) {
   double slice_count = 0;
   for (const ContextPath& path : paths) {
-    uint64_t covered_mask = 0;
+    SliceMask covered_mask;
     for (const ContextId id : path) covered_mask |= masks[id];
-    slice_count += std::popcount(~covered_mask);
+    slice_count += (~covered_mask).count_slices();
   }
   return paths.empty() ? 0 : slice_count / kSliceCount / static_cast<double>(paths.size());
 }

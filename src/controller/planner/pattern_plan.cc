@@ -13,9 +13,9 @@
 namespace flowstitch::controller {
 namespace {
 
-constexpr int kInitialSliceStep = 2;
+constexpr int kInitialSliceStep = 8;
 // A level plan can have thousands of slices, which are too similar to be worth a column each.
-constexpr size_t kMaxStartGroupCount = 16;
+constexpr size_t kMaxStartGroupCount = 4;
 constexpr double kMinReducedCost = 1e-6;
 // Positive, so that patterns also cover the paths without traffic.
 constexpr float kIdleContextWeight = 1e-12F;
@@ -62,20 +62,23 @@ class ColumnGeneration {
     master_.add_pattern(filled);
   }
 
-  // With `is_filled`, also adds every kInitialSliceStep-th slice with its gaps filled.
-  void add_initial_slices(const SliceMasks& masks, bool is_filled) {
-    const uint64_t cut_mask =
-        problem_.options.allow_overlap ? find_cut_slices(problem_.graph, masks).mask : 0;
+  // Adds each slice that differs from the preceding one. With `are_patterns_valid`, no pattern
+  // has two owners on one path, and every kInitialSliceStep-th is also added with its gaps filled.
+  void add_initial_slices(const SliceMasks& masks, bool are_patterns_valid) {
+    const SliceMask cut_mask =
+        problem_.options.allow_overlap ? find_cut_slices(problem_.graph, masks).mask : SliceMask();
+    Pattern previous;
     for (int slice = 0; slice < kSliceCount && !problem_.is_expired(); ++slice) {
       Pattern owners;
       for (ContextId id = 0; id < problem_.graph.get_routed_count(); ++id) {
-        if ((masks[id] >> slice & 1) != 0) owners.push_back(id);
+        if (masks[id].has_slice(slice)) owners.push_back(id);
       }
       if (owners.empty()) continue;
-      if (is_filled && slice % kInitialSliceStep == 0) add_initial_pattern(owners);
-      if ((cut_mask >> slice & 1) != 0) {
-        master_.add_pattern(std::move(owners), /*is_cut=*/true);
-      } else if (!is_filled) {
+      if (are_patterns_valid && slice % kInitialSliceStep == 0) add_initial_pattern(owners);
+      if (std::exchange(previous, owners) == owners) continue;
+      if (are_patterns_valid || cut_mask.has_slice(slice)) {
+        master_.add_pattern(std::move(owners), cut_mask.has_slice(slice));
+      } else {
         add_former_pattern(owners);
       }
     }
@@ -150,9 +153,7 @@ class ColumnGeneration {
   // Gives a negative weight to the contexts that the search may not select.
   void restrict_weights(std::vector<float>& weights) const {
     for (ContextId id = 0; id < weights.size(); ++id) {
-      const RouterCapacity& capacity = problem_.input.routers[problem_.graph.get_router(id)];
-      const bool is_usable = capacity.mode == RouterMode::kActive && capacity.record_budget >= 1;
-      weights[id] = is_usable ? weights[id] + kIdleContextWeight : -1;
+      weights[id] = problem_.can_gain_ranges(id) ? weights[id] + kIdleContextWeight : -1;
     }
   }
 
@@ -219,21 +220,23 @@ class ColumnGeneration {
 
 }  // namespace
 
-std::optional<PatternPlan> solve_patterns(const PlanningProblem& problem,
+std::optional<PatternPlan> solve_patterns(const PlanningProblem& problem, const SolveClock& clock,
                                           const ConflictGraph& conflicts, const SliceMasks& start) {
   ColumnGeneration generation(problem, conflicts);
-  generation.add_initial_slices(start, /*is_filled=*/true);
+  generation.add_initial_slices(start, /*are_patterns_valid=*/true);
   RangesByContext former = problem.current_ranges;
   former.resize(problem.graph.get_routed_count());
   clear_excluded_ranges(problem, former);
-  if (const auto groups = SliceGroup::list_groups(former); groups.size() <= kMaxStartGroupCount) {
+  if (const auto groups = SliceGroup::list_groups(former, problem.graph.get_threads());
+      groups.size() <= kMaxStartGroupCount) {
     for (const SliceGroup& group : groups) {
-      generation.add_initial_slices(group.compute_masks(former), /*is_filled=*/false);
+      generation.add_initial_slices(group.compute_masks(former, problem.graph.get_threads()),
+                                    /*are_patterns_valid=*/false);
     }
   }
   if (problem.is_expired()) return std::nullopt;
   if (!generation.optimize_objective(kMinCoverageObjective, kMinFirstStageGain,
-                                     problem.half_time_check)) {
+                                     clock.start_stage(0.5))) {
     return std::nullopt;
   }
   const double min_coverage = generation.get_min_coverage();

@@ -6,6 +6,7 @@
 
 #include "controller/planner/conflict_graph.h"
 #include "controller/planner/slice_masks.h"
+#include "controller/planner/solve_clock.h"
 
 namespace flowstitch::controller {
 
@@ -16,7 +17,7 @@ struct PatternPlan {
 
 // Starts with the slices of `start` and of the problem's current ranges.
 // Returns nullopt if it finds no solution at all.
-std::optional<PatternPlan> solve_patterns(const PlanningProblem& problem,
+std::optional<PatternPlan> solve_patterns(const PlanningProblem& problem, const SolveClock& clock,
                                           const ConflictGraph& conflicts, const SliceMasks& start);
 
 }  // namespace flowstitch::controller

@@ -10,7 +10,8 @@
 #include "controller/planner/objective.h"
 #include "controller/planner/pattern_plan.h"
 #include "controller/planner/route_cache.h"
-#include "controller/planner/slice_search.h"
+#include "controller/planner/slice_layout.h"
+#include "controller/planner/slice_plan.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -110,18 +111,8 @@ std::vector<LimitingRouter> rank_limiting_routers(const Candidate& candidate) {
   return routers;
 }
 
-// Only removes overlaps and fills gaps. A longer search would take its time from the LP.
-Candidate repair_start_plan(const PlanningProblem& problem, const ConflictGraph& conflicts) {
-  const Forecast forecast = make_steady_forecast(problem.input);
-  const PathSample no_paths;
-  const ControlObjective objective(problem, forecast, {}, problem.flow_counts, no_paths);
-  const RangesByContext ranges =
-      search_slices(objective, conflicts, problem.current_ranges, /*seed=*/0, [] { return true; });
-  return make_trimmed_candidate(
-      problem, ranges, compute_router_loads(problem, compute_widths(problem.graph, ranges)));
-}
-
-Candidate find_best_candidate(const PlanningProblem& problem, RouteCache& routes) {
+Candidate find_best_candidate(const PlanningProblem& problem, const SolveClock& clock,
+                              RouteCache& routes) {
   const LevelPlan level_plan = solve_best_levels(problem);
   const RangesByContext ranges = compute_level_ranges(problem, level_plan.levels);
   Candidate best = make_trimmed_candidate(problem, ranges, level_plan.router_loads);
@@ -134,10 +125,16 @@ Candidate find_best_candidate(const PlanningProblem& problem, RouteCache& routes
       best = std::move(candidate);
   };
 
-  if (problem.has_current_ranges) keep_better(repair_start_plan(problem, *conflicts));
-  const SliceMasks start =
-      round_to_slices(std::span(ranges).first(problem.graph.get_routed_count()));
-  if (std::optional<PatternPlan> plan = solve_patterns(problem, *conflicts, start)) {
+  const bool has_pattern_start = problem.has_current_ranges && !infer_levels(problem);
+  SlicePlan slices =
+      solve_slices(problem, clock, *conflicts, has_pattern_start ? problem.current_ranges : ranges,
+                   has_pattern_start);
+  const SliceMasks start = round_to_slices(std::span(slices.ranges).first(conflicts->size()),
+                                           problem.graph.get_threads());
+  assign_spare_ranges(problem, slices.ranges);
+  keep_better(make_candidate(problem, std::move(slices.ranges), std::move(slices.budget_values)));
+  if (problem.is_expired()) return best;
+  if (std::optional<PatternPlan> plan = solve_patterns(problem, clock, *conflicts, start)) {
     keep_better(make_candidate(problem, std::move(plan->ranges), std::move(plan->budget_prices)));
   }
   return best;
@@ -145,24 +142,30 @@ Candidate find_best_candidate(const PlanningProblem& problem, RouteCache& routes
 
 }  // namespace
 
-class Planner::Implementation {
- public:
-  PlannerOptions options;
-  RouteCache routes;
-};
-
 Planner::Planner(const PlannerOptions& options)
-    : implementation_(std::make_unique<Implementation>()) {
-  implementation_->options = options;
-}
+    : options_(options), routes_(std::make_shared<RouteCache>(options.thread_count)) {}
 
-Planner::~Planner() = default;
+Planner Planner::make_variant(double min_coverage_cap, bool allow_overlap) const {
+  Planner variant = *this;
+  variant.options_.min_coverage_cap = min_coverage_cap;
+  variant.options_.allow_overlap = allow_overlap;
+  return variant;
+}
 
 Plan Planner::solve(const PlanInput& input, const DeadlineCheck& is_half_expired,
                     const DeadlineCheck& is_expired, const RangeAssignment& start) {
-  const PlanningProblem problem(implementation_->routes.get_graph(input), input, start,
-                                implementation_->options, is_expired, is_half_expired);
-  Candidate best = find_best_candidate(problem, implementation_->routes);
+  return solve(
+      input,
+      [&](double share) { return share <= 0.5 && is_half_expired ? is_half_expired : is_expired; },
+      start);
+}
+
+Plan Planner::solve(const PlanInput& input, const SolveTimer& start_timer,
+                    const RangeAssignment& start) {
+  const SolveClock clock(start_timer);
+  const PlanningProblem problem(routes_->get_graph(input), input, start, options_,
+                                clock.get_deadline());
+  Candidate best = find_best_candidate(problem, clock, *routes_);
   Plan plan{.evaluation = best.evaluation,
             .limiting_routers = rank_limiting_routers(best),
             .is_converged = !problem.is_expired()};
@@ -171,15 +174,13 @@ Plan Planner::solve(const PlanInput& input, const DeadlineCheck& is_half_expired
 }
 
 PlanEvaluation Planner::evaluate(const PlanInput& input, const RangeAssignment& assignment) {
-  const PlanningProblem problem(implementation_->routes.get_graph(input), input, assignment,
-                                implementation_->options, {});
+  const PlanningProblem problem(routes_->get_graph(input), input, assignment, options_, {});
   return evaluate_ranges(problem, problem.current_ranges);
 }
 
 std::vector<double> Planner::compute_full_coverage_budgets(const PlanInput& input,
                                                            const DeadlineCheck& is_expired) {
-  const PlanningProblem problem(implementation_->routes.get_graph(input), input, {},
-                                implementation_->options, is_expired);
+  const PlanningProblem problem(routes_->get_graph(input), input, {}, options_, is_expired);
   std::vector<double> budgets = solve_best_levels(problem).router_loads;
   for (size_t router = 0; router < budgets.size(); ++router) {
     const double budget = input.routers[router].record_budget;
@@ -191,7 +192,7 @@ std::vector<double> Planner::compute_full_coverage_budgets(const PlanInput& inpu
 
 std::vector<ContextLoad> Planner::compute_context_loads(const Topology& topology,
                                                         std::span<const Demand> demands) {
-  return implementation_->routes.compute_context_loads(topology, demands);
+  return routes_->compute_context_loads(topology, demands);
 }
 
 double compute_plan_score(const PlanEvaluation& evaluation, const PlannerOptions& options) {

@@ -78,19 +78,29 @@ struct Plan {
 // Returns true once the planner must return its best plan so far. Called from all solver threads.
 using DeadlineCheck = std::function<bool()>;
 
+// Returns a check that expires after `share` of the time limit of one solve, counted from this
+// call.
+using SolveTimer = std::function<DeadlineCheck(double share)>;
+
+class RouteCache;
+
 // Caches routes and solver state between calls. It reads no clock: without a DeadlineCheck, equal
 // sequences of calls give equal results. Not thread-safe. Throws InputError on an invalid input.
 class Planner {
  public:
   explicit Planner(const PlannerOptions& options = {});
-  ~Planner();
+
+  // A planner for another objective. Like any copy, it shares this one's cache.
+  Planner make_variant(double min_coverage_cap, bool allow_overlap) const;
+  const PlannerOptions& get_options() const { return options_; }
 
   // Maximizes minimum path coverage, then total coverage, then surge headroom, within the budgets.
-  // `is_half_expired` ends the first stage, so that time remains for the second.
-  // `start`, a plan for a similar input, provides first patterns. It is also repaired, and kept if
-  // nothing better is found.
-  Plan solve(const PlanInput& input, const DeadlineCheck& is_half_expired = {},
-             const DeadlineCheck& is_expired = {}, const RangeAssignment& start = {});
+  // The search continues from `start`, a plan for a similar input, unless that is a level plan.
+  Plan solve(const PlanInput& input, const SolveTimer& start_timer = {},
+             const RangeAssignment& start = {});
+  // For callers that have not moved to SolveTimer.
+  Plan solve(const PlanInput& input, const DeadlineCheck& is_half_expired,
+             const DeadlineCheck& is_expired, const RangeAssignment& start = {});
 
   // Costs a small part of a solve.
   PlanEvaluation evaluate(const PlanInput& input, const RangeAssignment& assignment);
@@ -105,8 +115,8 @@ class Planner {
                                                  std::span<const Demand> demands);
 
  private:
-  class Implementation;
-  std::unique_ptr<Implementation> implementation_;
+  PlannerOptions options_;
+  std::shared_ptr<RouteCache> routes_;
 };
 
 // Of two plans for one input, the one with the higher score is better.

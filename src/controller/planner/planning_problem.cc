@@ -1,13 +1,15 @@
 #include "controller/planner/planning_problem.h"
 
+#include "controller/planner/parallel_passes.h"
+
 namespace flowstitch::controller {
 
 RangesByContext index_ranges(const ContextGraph& graph, const RangeAssignment& assignment) {
   RangesByContext ranges(graph.get_context_count());
-  for (const ContextRanges& entry : assignment) {
-    const ContextId id = graph.find_context(entry.context);
-    if (id != kNoContext) ranges[id] = entry.ranges;
-  }
+  visit_indexes(graph.get_threads(), assignment.size(), [&](size_t index) {
+    const ContextId id = graph.find_context(assignment[index].context);
+    if (id != kNoContext) ranges[id] = assignment[index].ranges;
+  });
   return ranges;
 }
 
@@ -46,13 +48,11 @@ void clear_excluded_ranges(const PlanningProblem& problem, RangesByContext& rang
 
 PlanningProblem::PlanningProblem(const ContextGraph& context_graph, const PlanInput& plan_input,
                                  const RangeAssignment& assignment,
-                                 const PlannerOptions& planner_options, DeadlineCheck deadline,
-                                 DeadlineCheck half_time)
+                                 const PlannerOptions& planner_options, DeadlineCheck deadline)
     : graph(context_graph),
       input(plan_input),
       options(planner_options),
       deadline_check(std::move(deadline)),
-      half_time_check(std::move(half_time)),
       flow_counts(index_routed_loads(graph, input.loads)),
       current_ranges(index_ranges(graph, assignment)),
       has_current_ranges(!assignment.empty()) {

@@ -25,10 +25,14 @@ std::vector<ContextLoad> list_context_loads(const ContextGraph& graph,
 struct PlanningProblem {
   PlanningProblem(const ContextGraph& context_graph, const PlanInput& plan_input,
                   const RangeAssignment& assignment, const PlannerOptions& planner_options,
-                  DeadlineCheck deadline, DeadlineCheck half_time = {});
+                  DeadlineCheck deadline);
 
   bool is_expired() const { return deadline_check && deadline_check(); }
   RouterMode get_mode(ContextId id) const { return input.routers[graph.get_router(id)].mode; }
+  bool can_gain_ranges(ContextId id) const {
+    const RouterCapacity& capacity = input.routers[graph.get_router(id)];
+    return capacity.mode == RouterMode::kActive && capacity.record_budget >= 1;
+  }
   double get_usable_budget(size_t router) const {
     const RouterCapacity& capacity = input.routers[router];
     return capacity.mode == RouterMode::kExcluded ? 0 : capacity.record_budget;
@@ -38,7 +42,6 @@ struct PlanningProblem {
   const PlanInput& input;
   PlannerOptions options;
   DeadlineCheck deadline_check;
-  DeadlineCheck half_time_check;
   std::vector<double> flow_counts;  // Of the routed contexts.
   double total_flow_count = 0;      // Over the ingress contexts.
   RangesByContext current_ranges;

@@ -11,13 +11,15 @@ namespace {
 // Weights become integers with this sum, so that undoing a move is exact.
 constexpr int32_t kWeightSum = 1 << 29;
 constexpr int32_t kLockWeight = 1 << 29;
+constexpr float kMaxPriority = 1 << 15;  // Exceeds the square root of any weight.
+constexpr size_t kCandidateWork = 20;    // The time to rank a candidate, in visited conflicts.
 
 class IndependentSetSearch {
  public:
   IndependentSetSearch(const ConflictGraph& conflicts, std::span<const float> weights,
-                       const PatternObserver& observer)
+                       const MoveFilter& accept_move)
       : conflicts_(conflicts),
-        observer_(observer),
+        accept_move_(accept_move),
         weights_(conflicts.size()),
         is_member_(conflicts.size()) {
     double sum = 0;
@@ -34,6 +36,7 @@ class IndependentSetSearch {
     for (const ContextId id : start) {
       if (is_free(id)) toggle_member(id);
     }
+    if (accept_move_) return;
     Pattern free_contexts;
     for (ContextId id = 0; id < conflicts_.size(); ++id) {
       if (is_free(id)) free_contexts.push_back(id);
@@ -55,12 +58,18 @@ class IndependentSetSearch {
         const auto weight = static_cast<float>(weights_[id]);
         const float ratio = weight / (weight - static_cast<float>(std::min(gains_[id], 0)));
         const float priority = std::sqrt(weight) * ratio * ratio;
-        candidates.emplace_back(priority / static_cast<float>(random()), id);
+        // Insertions that gain by themselves come first.
+        candidates.emplace_back(gains_[id] > 0 ? kMaxPriority + static_cast<float>(gains_[id])
+                                               : priority / static_cast<float>(random()),
+                                id);
       }
+      work_count_ += kCandidateWork * candidates.size() * size_t{work_count_ > 0};
       std::ranges::make_heap(candidates);
       for (; !candidates.empty() && work_count_ < work_limit; candidates.pop_back()) {
         std::ranges::pop_heap(candidates);
-        has_changed |= try_insertion(candidates.back().second);
+        const auto [priority, id] = candidates.back();
+        if (priority < kMaxPriority || gains_[id] > 0) has_changed |= try_insertion(id);
+        work_count_ += kCandidateWork;
       }
     }
   }
@@ -94,8 +103,10 @@ class IndependentSetSearch {
   // Inserts `id` and evicts its conflicts. Queues each context whose gain becomes positive.
   void force_insertion(ContextId id, int32_t lock_weight) {
     int32_t* const gains = gains_.data();
+    const bool is_free = gains[id] == weights_[id];
     const int32_t weight = flip_membership(id) + lock_weight;
     toggled_.push_back(id);
+    if (is_free) return add_to_conflicting_gains(id, -weight);
     const size_t first_evicted = toggled_.size();
     work_count_ += conflicts_[id].size();
     for (const ContextId other : conflicts_[id]) {
@@ -107,7 +118,8 @@ class IndependentSetSearch {
       work_count_ += conflicts_[evicted].size();
       for (const ContextId other : conflicts_[evicted]) {
         gains[other] += evicted_weight;
-        if (gains[other] > 0) queued_.push_back(other);
+        if (gains[other] > 0) [[unlikely]]
+          queued_.push_back(other);
       }
     }
   }
@@ -122,13 +134,13 @@ class IndependentSetSearch {
     while (!queued_.empty()) {
       batch_.swap(queued_);
       queued_.clear();
+      std::erase_if(batch_, [&](ContextId other) { return gains_[other] <= 0; });
       std::ranges::sort(batch_, std::greater{}, [&](ContextId other) { return gains_[other]; });
       for (const ContextId other : batch_) {
         if (gains_[other] > 0) force_insertion(other, 0);
       }
     }
-    if (total_weight_ > previous_weight &&
-        (!observer_.accept_move || observer_.accept_move(toggled_))) {
+    if (total_weight_ > previous_weight && (!accept_move_ || accept_move_(toggled_))) {
       add_to_conflicting_gains(id, kLockWeight);
       return true;
     }
@@ -138,7 +150,7 @@ class IndependentSetSearch {
   }
 
   const ConflictGraph& conflicts_;
-  const PatternObserver& observer_;
+  const MoveFilter& accept_move_;
   std::vector<int32_t> weights_;
   std::vector<uint8_t> is_member_;
   // A context's weight minus that of the members in conflict with it; 0 for a member.
@@ -184,10 +196,9 @@ Pattern find_cut_pattern(const ContextGraph& graph, const LinkOrder& order,
 
 Pattern improve_pattern(const ConflictGraph& conflicts, std::span<const float> weights,
                         std::span<const ContextId> start, size_t work_limit, uint32_t seed,
-                        const PatternObserver& observer) {
-  IndependentSetSearch search(conflicts, weights, observer);
+                        const MoveFilter& accept_move) {
+  IndependentSetSearch search(conflicts, weights, accept_move);
   search.insert_start(start);
-  if (observer.handle_start) observer.handle_start(search.list_members());
   search.search_insertions(work_limit, seed);
   return search.list_members();
 }

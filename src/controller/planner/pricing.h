@@ -21,17 +21,15 @@ double sum_weights(const Pattern& pattern, std::span<const float> weights);
 Pattern find_cut_pattern(const ContextGraph& graph, const LinkOrder& order,
                          std::span<const float> weights);
 
-// Lets a caller whose objective is not linear follow a search. Either member may be empty.
-struct PatternObserver {
-  std::function<void(const Pattern& members)> handle_start;
-  // Called for each move that gains weight. A context that enters and leaves is listed twice.
-  std::function<bool(const Pattern& toggled)> accept_move;
-};
+// Lets a caller whose objective is not linear approve each move that gains weight. A context that
+// enters and leaves is listed twice.
+using MoveFilter = std::function<bool(const Pattern& toggled)>;
 
 // Local search for an independent set of `conflicts`. It starts from each context of `start` that
-// conflicts with no earlier one, and visits about `work_limit` conflicts. The result is ascending.
+// conflicts with no earlier one, and visits about `work_limit` conflicts. Without
+// `accept_move`, it first fills the gaps. The result is ascending.
 Pattern improve_pattern(const ConflictGraph& conflicts, std::span<const float> weights,
                         std::span<const ContextId> start, size_t work_limit, uint32_t seed,
-                        const PatternObserver& observer = {});
+                        const MoveFilter& accept_move = {});
 
 }  // namespace flowstitch::controller

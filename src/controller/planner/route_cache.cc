@@ -5,17 +5,18 @@
 
 #include "controller/planner/adjacency.h"
 #include "controller/planner/input_checks.h"
+#include "controller/planner/parallel_passes.h"
 #include "controller/planner/planning_problem.h"
 
 namespace flowstitch::controller {
 namespace {
 
+constexpr size_t kMinParallelRouterCount = 128;
+
 void sort_unique_routers(std::vector<RouterId>& routers) {
   std::ranges::sort(routers);
   routers.erase(std::ranges::unique(routers).begin(), routers.end());
 }
-
-}  // namespace
 
 void add_flows_toward(const ContextGraph& graph, RouterId target,
                       std::vector<double>& vertex_counts, std::vector<double>& context_counts) {
@@ -33,6 +34,24 @@ void add_flows_toward(const ContextGraph& graph, RouterId target,
   }
 }
 
+}  // namespace
+
+std::vector<double> route_ingress_flows(
+    const ContextGraph& graph,
+    const std::function<void(RouterId, std::span<double>)>& add_ingress_flows) {
+  const auto route_group = [&](std::span<const RouterId> targets) {
+    std::vector<double> vertex_counts(graph.get_vertex_count());
+    std::vector<double> context_counts(graph.get_routed_count());
+    for (const RouterId target : targets) {
+      std::ranges::fill(vertex_counts, 0);
+      add_ingress_flows(target, vertex_counts);
+      add_flows_toward(graph, target, vertex_counts, context_counts);
+    }
+    return context_counts;
+  };
+  return combine_parts(graph.get_threads(), map_target_groups(graph, route_group), std::plus());
+}
+
 void RouteCache::set_topology(const Topology& topology) {
   if (routing_ && routing_->get_router_count() == topology.get_router_count() &&
       links_ == topology.links) {
@@ -40,14 +59,20 @@ void RouteCache::set_topology(const Topology& topology) {
   }
   ContextGraph::check_size(topology);
   graph_.reset();
-  routing_.emplace(topology);
+  Routing routing = routing_ && routing_->get_router_count() == topology.get_router_count()
+                        ? Routing(topology, *routing_)
+                        : Routing(topology);
+  // Now, because an incremental update needs the former routes.
+  routing.compute_all_routes(
+      {topology.get_router_count() < kMinParallelRouterCount ? 1 : thread_count_});
+  routing_.emplace(std::move(routing));
   links_ = topology.links;
 }
 
 void RouteCache::build_graph(const Topology& topology, PathEndpoints endpoints) {
-  conflicts_.reset();
+  has_conflicts_ = false;
   has_too_many_conflicts_ = false;
-  graph_.emplace(topology, *routing_, std::move(endpoints));
+  graph_.emplace(topology, *routing_, std::move(endpoints), thread_count_);
 }
 
 const ContextGraph& RouteCache::get_graph(const PlanInput& input) {
@@ -75,11 +100,11 @@ const ContextGraph& RouteCache::get_graph(const Topology& topology, PathEndpoint
 }
 
 const ConflictGraph* RouteCache::get_conflicts(const DeadlineCheck& is_expired) {
-  if (!conflicts_ && !has_too_many_conflicts_) {
-    conflicts_ = build_conflict_graph(*graph_, is_expired);
-    has_too_many_conflicts_ = !conflicts_ && !is_expired;
+  if (!has_conflicts_ && !has_too_many_conflicts_) {
+    has_conflicts_ = conflicts_.find_conflicts(*graph_, is_expired);
+    has_too_many_conflicts_ = !has_conflicts_ && !(is_expired && is_expired());
   }
-  return conflicts_ ? &*conflicts_ : nullptr;
+  return has_conflicts_ ? &conflicts_ : nullptr;
 }
 
 std::vector<ContextLoad> RouteCache::compute_context_loads(const Topology& topology,
@@ -101,16 +126,12 @@ std::vector<ContextLoad> RouteCache::compute_context_loads(const Topology& topol
   const AdjacencyLists<Demand> demands_by_target(topology.get_router_count(), [&](const auto& add) {
     for (const Demand& demand : demands) add(demand.target, demand);
   });
-  std::vector<double> vertex_counts(graph_->get_vertex_count());
-  std::vector<double> context_counts(graph_->get_routed_count());
-  for (const RouterId target : graph_->get_endpoints().edge_routers) {
-    std::ranges::fill(vertex_counts, 0);
+  const auto add_demands = [&](RouterId target, std::span<double> vertex_counts) {
     for (const Demand& demand : demands_by_target[target]) {
       vertex_counts[graph_->get_ingress_vertex(demand.source)] += demand.flow_count;
     }
-    add_flows_toward(*graph_, target, vertex_counts, context_counts);
-  }
-  return list_context_loads(*graph_, context_counts);
+  };
+  return list_context_loads(*graph_, route_ingress_flows(*graph_, add_demands));
 }
 
 }  // namespace flowstitch::controller

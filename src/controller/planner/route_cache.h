@@ -1,6 +1,7 @@
 // Keeps what depends only on the topology and the edge routers, for the latest of each.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "controller/planner/conflict_graph.h"
@@ -9,20 +10,24 @@
 
 namespace flowstitch::controller {
 
-// Sends the flows in `vertex_counts` to `target`, dividing them equally among next hops.
-void add_flows_toward(const ContextGraph& graph, RouterId target,
-                      std::vector<double>& vertex_counts, std::vector<double>& context_counts);
+// Returns the flows on each routed context, which divide equally among next hops.
+// `add_ingress_flows(target, vertex_counts)` adds the flows for `target` to the ingress vertices.
+std::vector<double> route_ingress_flows(
+    const ContextGraph& graph,
+    const std::function<void(RouterId, std::span<double>)>& add_ingress_flows);
 
 // Each method invalidates earlier results, except that get_conflicts keeps the graph.
 class RouteCache {
  public:
+  explicit RouteCache(int thread_count = 1) : thread_count_(std::max(thread_count, 1)) {}
+
   // Throws InputError if `input` is invalid.
   const ContextGraph& get_graph(const PlanInput& input);
   const ContextGraph& get_graph(const Topology& topology, PathEndpoints endpoints);
   const ContextGraph& get_latest_graph() const { return graph_.value(); }
   const Routing& get_latest_routing() const { return routing_.value(); }
 
-  // For the latest graph. Returns nullptr where build_conflict_graph returns nullopt.
+  // For the latest graph. Returns nullptr where ConflictGraph::find_conflicts fails.
   const ConflictGraph* get_conflicts(const DeadlineCheck& is_expired);
 
   std::vector<ContextLoad> compute_context_loads(const Topology& topology,
@@ -32,10 +37,12 @@ class RouteCache {
   void set_topology(const Topology& topology);
   void build_graph(const Topology& topology, PathEndpoints endpoints);
 
+  size_t thread_count_;
   std::vector<Link> links_;
   std::optional<Routing> routing_;
   std::optional<ContextGraph> graph_;
-  std::optional<ConflictGraph> conflicts_;
+  ConflictGraph conflicts_;
+  bool has_conflicts_ = false;
   bool has_too_many_conflicts_ = false;
 };
 

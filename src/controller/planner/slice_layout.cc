@@ -8,6 +8,7 @@
 #include "common/base/hash_ranges.h"
 #include "controller/planner/cuts.h"
 #include "controller/planner/overlap.h"
+#include "controller/planner/parallel_passes.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -60,27 +61,30 @@ void order_by_similarity(const PlanningProblem& problem, std::vector<Slice>& sli
   }
 }
 
-// For each spare context, the slices that some path through its link in `direction` covers on that
-// side. A link without paths is taken to resemble the router's other links: if it counted as
+// For each vertex, the slices that some path through it covers in `direction`.
+// A link without paths is taken to resemble the router's other links: if it counted as
 // uncovered, both of its routers would record all of its traffic when it comes up.
-std::vector<uint64_t> predict_covered_masks(const ContextGraph& graph,
-                                            std::span<const uint64_t> masks, Direction direction) {
+SliceMasks predict_covered_masks(const ContextGraph& graph, std::span<const SliceMask> masks,
+                                 Direction direction) {
   const auto get_vertex = [&](ContextId id) {
     return direction == Direction::kUpstream ? graph.get_arc(id).tail : graph.get_arc(id).head;
   };
-  std::vector<uint64_t> covered = unite_path_masks(graph, masks, direction);
-  std::vector<std::optional<uint64_t>> vertex_masks(graph.get_vertex_count());
-  std::vector<uint64_t> router_masks(graph.get_router_count());
+  const SliceMasks covered = unite_path_masks(graph, masks, direction);
+  SliceMasks vertex_masks(graph.get_vertex_count());
+  std::vector<uint8_t> has_paths(graph.get_vertex_count());
+  SliceMasks router_masks(graph.get_router_count());
   for (ContextId id = 0; id < graph.get_routed_count(); ++id) {
-    vertex_masks[get_vertex(id)] = vertex_masks[get_vertex(id)].value_or(0) | covered[id];
+    vertex_masks[get_vertex(id)] |= covered[id];
+    has_paths[get_vertex(id)] = 1;
     router_masks[graph.get_router(id)] |= covered[id];
   }
-  for (ContextId id = graph.get_routed_count(); id < graph.get_context_count(); ++id) {
-    const bool is_link = get_vertex(id) < graph.get_link_count();
-    covered.push_back(
-        is_link ? vertex_masks[get_vertex(id)].value_or(router_masks[graph.get_router(id)]) : 0);
+  for (VertexId vertex = 0; vertex < graph.get_link_count(); ++vertex) {
+    const Link& link = graph.get_links()[vertex];
+    if (has_paths[vertex]) continue;
+    vertex_masks[vertex] =
+        router_masks[direction == Direction::kUpstream ? link.target : link.source];
   }
-  return covered;
+  return vertex_masks;
 }
 
 }  // namespace
@@ -88,17 +92,20 @@ std::vector<uint64_t> predict_covered_masks(const ContextGraph& graph,
 void assign_spare_ranges(const PlanningProblem& problem, RangesByContext& ranges) {
   const ContextGraph& graph = problem.graph;
   const std::span routed_ranges = std::span(ranges).first(graph.get_routed_count());
-  for (const SliceGroup& group : SliceGroup::list_groups(routed_ranges)) {
-    const std::vector<uint64_t> masks = group.compute_masks(routed_ranges);
-    const std::vector<uint64_t> before = predict_covered_masks(graph, masks, Direction::kUpstream);
-    const std::vector<uint64_t> after = predict_covered_masks(graph, masks, Direction::kDownstream);
-    const CutSlices cuts = find_cut_slices(graph, masks);
-    const uint64_t cut_mask = problem.options.allow_overlap ? cuts.mask : 0;
-    for (ContextId id = graph.get_routed_count(); id < ranges.size(); ++id) {
-      const ContextArc arc = graph.get_arc(id);
-      const uint64_t crossed = cuts.upstream_masks[arc.tail] & ~cuts.upstream_masks[arc.head];
-      group.append_ranges((crossed & cut_mask) | ~(before[id] | after[id] | cut_mask), ranges[id]);
-    }
+  for (const SliceGroup& group : SliceGroup::list_groups(routed_ranges, graph.get_threads())) {
+    const SliceMasks masks = group.compute_masks(routed_ranges, graph.get_threads());
+    const SliceMasks before = predict_covered_masks(graph, masks, Direction::kUpstream);
+    const SliceMasks after = predict_covered_masks(graph, masks, Direction::kDownstream);
+    const CutSlices cuts = problem.options.allow_overlap
+                               ? find_cut_slices(graph, masks)
+                               : CutSlices{{}, SliceMasks(graph.get_vertex_count())};
+    visit_indexes(graph.get_threads(), ranges.size() - masks.size(), [&](size_t index) {
+      const ContextId id = masks.size() + index;
+      const auto [tail, head] = graph.get_arc(id);
+      const SliceMask crossed = cuts.upstream_masks[tail] & ~cuts.upstream_masks[head];
+      group.append_ranges((crossed & cuts.mask) | ~(before[tail] | after[head] | cuts.mask),
+                          ranges[id]);
+    });
   }
   clear_excluded_ranges(problem, ranges);
 }

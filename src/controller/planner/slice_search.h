@@ -1,13 +1,53 @@
-// Lowers the control objective by local search on the pattern of one slice at a time. Each step
+// Lowers the objective by local search on the patterns of several slices in parallel. Each step
 // moves only the contexts that it needs, so it can relieve one site and leave the rest alone.
 #pragma once
 
-#include "controller/planner/conflict_graph.h"
-#include "controller/planner/control_objective.h"
+#include <vector>
+
+#include "controller/planner/slice_worker.h"
 
 namespace flowstitch::controller {
 
-// Removes the overlaps of `start` even after the deadline. With allow_overlap, cuts stay cuts.
+struct SweepOptions {
+  int max_run_length = 1;      // Of the adjacent slices that get the same pattern.
+  double path_scale = 0;       // See SliceLoads::update_path_weights.
+  size_t work_limit = 0;       // Of the local search on one pattern.
+  double multiplier_step = 0;  // Of the whole sweep. See SliceLoads::update_multipliers.
+};
+
+// Its result depends on the timing of threads, so a search without a deadline uses only one.
+class SliceSearch {
+ public:
+  // Rounds `start` to equal slices, and removes its overlaps. With allow_overlap, cuts stay cuts.
+  // For `prices`, see SliceLoads. All arguments but `start` must outlive this object.
+  SliceSearch(const ControlObjective& objective, const ConflictGraph& conflicts,
+              const RangesByContext& start, uint32_t seed, BudgetPrices* prices = nullptr);
+
+  // Visits each slice once, unless it expires. Returns the gain, as a share of all flows.
+  double run_sweep(const SweepOptions& options, const DeadlineCheck& is_expired);
+
+  // These two leave the spare contexts without ranges.
+  RangesByContext build_ranges() const;
+  RangesByContext build_ranges_within_budgets(double path_scale) const;
+
+ private:
+  void start_workers();
+  void split_runs(int max_length);
+  SliceMasks compute_masks() const;
+  SliceMask compute_cut_mask() const;
+  RangesByContext convert_to_ranges(const SliceMasks& masks) const;
+
+  const PlanningProblem& problem_;
+  SliceMasks masks_;  // Of the start. Only those of frozen routers stay current.
+  SliceMask start_cut_mask_;
+  SliceLoads loads_;
+  SharedSearchState shared_;
+  std::mt19937 random_;
+  std::vector<std::unique_ptr<SliceWorker>> workers_;
+};
+
+// Improves `start` for the control objective until the gains are small. Removes its overlaps and
+// fills its gaps even after the deadline.
 RangesByContext search_slices(const ControlObjective& objective, const ConflictGraph& conflicts,
                               const RangesByContext& start, uint32_t seed,
                               const DeadlineCheck& is_expired);

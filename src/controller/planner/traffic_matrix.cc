@@ -4,6 +4,7 @@
 #include <cmath>
 #include <numeric>
 
+#include "controller/planner/parallel_passes.h"
 #include "controller/planner/route_cache.h"
 
 namespace flowstitch::controller {
@@ -52,18 +53,21 @@ void TrafficMatrix::scale_to_totals(const RouterTotals& totals, std::vector<floa
 void TrafficMatrix::scale_to_loads(const ContextGraph& graph,
                                    std::span<const double> measured_counts) {
   std::vector<double> log_ratios = route_flows(graph);
-  for (ContextId id = 0; id < log_ratios.size(); ++id) {
+  visit_indexes(graph.get_threads(), log_ratios.size(), [&](size_t id) {
     log_ratios[id] = std::log((measured_counts[id] + 1) / (log_ratios[id] + 1));
-  }
+  });
   // Sums over all paths from a vertex to the target.
   struct PathSums {
     double path_count = 0;
     double context_count = 0;
     double log_ratio = 0;
   };
-  std::vector<PathSums> sums(graph.get_vertex_count());
-  for (const RouterId target : graph.get_endpoints().edge_routers) {
-    std::ranges::fill(sums, PathSums());
+  const std::vector<RouterId>& targets = graph.get_endpoints().edge_routers;
+  std::vector<std::vector<PathSums>> thread_sums(graph.get_threads().thread_count);
+  run_tasks(targets.size(), graph.get_threads(), [&](size_t index, size_t thread) {
+    const RouterId target = targets[index];
+    std::vector<PathSums>& sums = thread_sums[thread];
+    sums.assign(graph.get_vertex_count(), PathSums());
     sums[graph.get_egress_vertex(target)].path_count = 1;
     for (const ContextId id : graph.get_contexts_toward(target)) {
       const PathSums head = sums[graph.get_arc(id).head];
@@ -78,7 +82,7 @@ void TrafficMatrix::scale_to_loads(const ContextGraph& graph,
       flow_counts_[target * router_count_ + source] *=
           std::exp(static_cast<float>(pair.log_ratio / pair.context_count));
     }
-  }
+  });
 }
 
 void TrafficMatrix::fit_loads(const ContextGraph& graph, std::span<const double> measured_counts,
@@ -107,16 +111,11 @@ void TrafficMatrix::fit_loads(const ContextGraph& graph, std::span<const double>
 }
 
 std::vector<double> TrafficMatrix::route_flows(const ContextGraph& graph) const {
-  std::vector<double> vertex_counts(graph.get_vertex_count());
-  std::vector<double> context_counts(graph.get_routed_count());
-  for (const RouterId target : graph.get_endpoints().edge_routers) {
-    std::ranges::fill(vertex_counts, 0);
+  return route_ingress_flows(graph, [&](RouterId target, std::span<double> vertex_counts) {
     for (const RouterId source : graph.get_endpoints().edge_routers) {
       vertex_counts[graph.get_ingress_vertex(source)] = get_flow_count(source, target);
     }
-    add_flows_toward(graph, target, vertex_counts, context_counts);
-  }
-  return context_counts;
+  });
 }
 
 }  // namespace flowstitch::controller

@@ -4,17 +4,17 @@
 #include <set>
 
 #include "common/base/hash_ranges.h"
-#include "controller/planner/overlap.h"
+#include "controller/planner/parallel_passes.h"
+#include "controller/planner/slice_masks.h"
 
 namespace flowstitch::controller {
 namespace {
 
 // Sets, for each vertex, the slices that have no owner on some path from it to `target`.
 void compute_uncovered_masks(const ContextGraph& graph, RouterId target,
-                             std::span<const uint64_t> masks,
-                             std::vector<uint64_t>& uncovered_masks) {
-  uncovered_masks.assign(graph.get_vertex_count(), 0);
-  uncovered_masks[graph.get_egress_vertex(target)] = ~uint64_t{0};
+                             std::span<const SliceMask> masks, SliceMasks& uncovered_masks) {
+  uncovered_masks.assign(graph.get_vertex_count(), SliceMask());
+  uncovered_masks[graph.get_egress_vertex(target)] = ~SliceMask();
   for (const ContextId id : graph.get_contexts_toward(target)) {
     const ContextArc arc = graph.get_arc(id);
     uncovered_masks[arc.tail] |= uncovered_masks[arc.head] & ~masks[id];
@@ -26,20 +26,17 @@ std::vector<double> compute_uncovered_shares(const ContextGraph& graph,
                                              std::span<const HashRanges> ranges) {
   const size_t router_count = graph.get_router_count();
   std::vector<double> shares(router_count * router_count);
-  std::vector<uint64_t> uncovered_masks;
-  HashRanges uncovered_ranges;
-  for (const SliceGroup& group : SliceGroup::list_groups(ranges)) {
-    const std::vector<uint64_t> masks = group.compute_masks(ranges);
-    for (const RouterId target : graph.get_endpoints().edge_routers) {
-      compute_uncovered_masks(graph, target, masks, uncovered_masks);
+  const std::vector<RouterId>& targets = graph.get_endpoints().edge_routers;
+  std::vector<SliceMasks> thread_masks(graph.get_threads().thread_count);
+  for (const SliceGroup& group : SliceGroup::list_groups(ranges, graph.get_threads())) {
+    const SliceMasks masks = group.compute_masks(ranges, graph.get_threads());
+    run_tasks(targets.size(), graph.get_threads(), [&](size_t index, size_t thread) {
+      compute_uncovered_masks(graph, targets[index], masks, thread_masks[thread]);
       for (const RouterId source : graph.get_endpoints().edge_routers) {
-        const uint64_t mask = uncovered_masks[graph.get_ingress_vertex(source)];
-        if (mask == 0) continue;
-        uncovered_ranges.clear();
-        group.append_ranges(mask, uncovered_ranges);
-        shares[target * router_count + source] += compute_hash_share(uncovered_ranges);
+        shares[targets[index] * router_count + source] +=
+            group.compute_share(thread_masks[thread][graph.get_ingress_vertex(source)]);
       }
-    }
+    });
   }
   return shares;
 }
@@ -89,21 +86,21 @@ std::vector<RouterId> list_unreplaced_routers(const ContextGraph& graph, RangesB
   const size_t former_offset = ranges.size();
   ranges.insert(ranges.end(), former_ranges.begin(), former_ranges.end());
   std::set<RouterId> routers;
-  std::vector<uint64_t> downstream_masks;
-  std::vector<uint64_t> upstream_masks;
-  for (const SliceGroup& group : SliceGroup::list_groups(ranges)) {
-    const std::vector<uint64_t> masks = group.compute_masks(ranges);
+  SliceMasks downstream_masks;
+  SliceMasks upstream_masks;
+  for (const SliceGroup& group : SliceGroup::list_groups(ranges, graph.get_threads())) {
+    const SliceMasks masks = group.compute_masks(ranges, graph.get_threads());
     for (const RouterId target : graph.get_endpoints().edge_routers) {
       compute_uncovered_masks(graph, target, masks, downstream_masks);
-      upstream_masks.assign(graph.get_vertex_count(), 0);
+      upstream_masks.assign(graph.get_vertex_count(), SliceMask());
       for (const RouterId source : graph.get_endpoints().edge_routers)
-        upstream_masks[graph.get_ingress_vertex(source)] = ~uint64_t{0};
+        upstream_masks[graph.get_ingress_vertex(source)] = ~SliceMask();
       const std::span<const ContextId> ids = graph.get_contexts_toward(target);
       for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
         const ContextArc arc = graph.get_arc(*id);
-        const uint64_t uncovered_mask = upstream_masks[arc.tail] & ~masks[*id];
+        const SliceMask uncovered_mask = upstream_masks[arc.tail] & ~masks[*id];
         upstream_masks[arc.head] |= uncovered_mask;
-        if ((uncovered_mask & downstream_masks[arc.head] & masks[former_offset + *id]) != 0)
+        if (!(uncovered_mask & downstream_masks[arc.head] & masks[former_offset + *id]).is_empty())
           routers.insert(graph.get_router(*id));
       }
     }

@@ -63,7 +63,7 @@ TEST(LocalSearch, FindsIndependentSetsThatAreNearlyAlwaysOptimal) {
   std::mt19937 random(2);
   int optimal_count = 0;
   for (int trial = 0; trial < 100; ++trial) {
-    ConflictGraph conflicts(kContextCount);
+    std::vector<Pattern> conflicts(kContextCount);
     std::vector<float> weights;
     for (ContextId id = 0; id < kContextCount; ++id) {
       weights.push_back(static_cast<float>(random() % 50) - 5);
@@ -82,8 +82,8 @@ TEST(LocalSearch, FindsIndependentSetsThatAreNearlyAlwaysOptimal) {
       }
       return sum;
     };
-    const double weight = compute_weight(
-        convert_to_subset(improve_pattern(conflicts, weights, Pattern{0, 1, 2}, 100'000, trial)));
+    const double weight = compute_weight(convert_to_subset(
+        improve_pattern(ConflictGraph(conflicts), weights, Pattern{0, 1, 2}, 100'000, trial)));
     ASSERT_GT(weight, 0);
     optimal_count += weight == maximize_over_subsets(kContextCount, compute_weight);
   }
@@ -110,10 +110,11 @@ TEST(ConflictGraph, HasExactlyThePairsThatShareAPath) {
         }
       }
     });
-    ConflictGraph conflicts = *routes.get_conflicts({});
+    const ConflictGraph& conflicts = *routes.get_conflicts({});
     for (ContextId id = 0; id < expected.size(); ++id) {
-      std::ranges::sort(conflicts[id]);
-      ASSERT_EQ(conflicts[id], std::vector(expected[id].begin(), expected[id].end()));
+      Pattern actual(conflicts[id].begin(), conflicts[id].end());
+      std::ranges::sort(actual);
+      ASSERT_EQ(actual, std::vector(expected[id].begin(), expected[id].end()));
     }
   }
 }

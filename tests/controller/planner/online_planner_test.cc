@@ -25,7 +25,7 @@ struct ReplanCase {
   }
 
   RangeAssignment solve_offline() const {
-    return Planner().solve(input, {}, start_short_stage()).assignment;
+    return Planner().solve(input, [](double) { return start_short_stage(); }).assignment;
   }
 
   PlanImprovement improve_plan(const RangeAssignment& current, const PlannerOptions& options = {},

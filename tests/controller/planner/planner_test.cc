@@ -79,7 +79,9 @@ TEST(Planner, EveryDeadlineYieldsAValidPlan) {
     Planner planner;
     const PlanInput input = make_plan_input(planner, network, kTightBudget);
     int check_count = 0;
-    const Plan plan = planner.solve(input, {}, [&] { return ++check_count > check_limit; });
+    const Plan plan = planner.solve(input, [&](double) -> DeadlineCheck {
+      return [&] { return ++check_count > check_limit; };
+    });
     expect_valid_plan(network, input, plan);
     EXPECT_GT(plan.evaluation.min_coverage, 0.2);
     EXPECT_FALSE(plan.is_converged);

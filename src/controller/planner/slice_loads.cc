@@ -1,0 +1,204 @@
+#include "controller/planner/slice_loads.h"
+
+#include <algorithm>
+#include <cmath>
+
+#include "common/base/hash_ranges.h"
+#include "controller/planner/parallel_passes.h"
+#include "controller/planner/path_coverage.h"
+
+namespace flowstitch::controller {
+namespace {
+
+constexpr double kSliceWidth = 1.0 / kSliceCount;
+// Limits how far a path weight grows between two updates, as a power of e.
+constexpr double kMaxPathWeightExponent = 10;
+// A soft minimum neglects a few paths that are costly to cover in favor of many cheap ones. Adding
+// past widths shrinks that error by 1 + kHistoryWeight, without the small steps of a smaller scale.
+constexpr double kHistoryWeight = 3;
+constexpr double kHistoryStepFactor = 0.4;
+
+}  // namespace
+
+SliceLoads::SliceLoads(const ControlObjective& objective, const RangesByContext& ranges,
+                       std::span<const SliceMask> masks, const SliceMask& cut_mask,
+                       BudgetPrices* prices)
+    : objective_(objective),
+      graph_(objective.get_problem().graph),
+      prices_(prices),
+      held_masks_(round_to_slices(std::span(objective.get_held_ranges()).first(masks.size()),
+                                  graph_.get_threads())),
+      state_{std::vector<State::Table>(graph_.get_router_count()),
+             std::vector<int16_t>(masks.size())},
+      cut_count_(cut_mask.count_slices()),
+      owned_counts_(masks.size()),
+      pattern_counts_(masks.size()),
+      path_values_(graph_.get_router_count()),
+      width_history_(masks.size()),
+      path_weights_(masks.size()),
+      decay_integrals_(2 * kSliceCount + 1) {
+  for (ContextId id = 0; id < masks.size(); ++id) {
+    const SliceSet owned(masks[id]);
+    owned_counts_[id] = static_cast<int16_t>(owned.count);
+    pattern_counts_[id] = static_cast<int16_t>((masks[id] & ~cut_mask).count_slices());
+    state_.tables[graph_.get_router(id)].load.add_load(
+        objective.compute_context_load(id, owned.count * kSliceWidth,
+                                       compute_moved_width(id, owned)),
+        1);
+  }
+  for (ContextId id = masks.size(); id < ranges.size(); ++id) {
+    if (objective.get_cost_model().contexts[id].remaining_counts.next == 0) continue;
+    state_.tables[graph_.get_router(id)].load.add_load(
+        objective.compute_context_load(id, compute_hash_share(ranges[id]), 0), 1);
+  }
+  update_multipliers(0);
+}
+
+double SliceLoads::compute_moved_width(ContextId id, const SliceSet& slices) const {
+  const SliceMask moved = slices.mask & ~held_masks_[id];
+  if (moved.is_empty()) return 0;
+  return kSliceWidth * (moved == slices.mask ? slices.count : moved.count_slices());
+}
+
+double SliceLoads::compute_table_value(RouterId router, const TableLoad& load) const {
+  if (prices_ == nullptr) return objective_.compute_retained_count(router, load);
+  return weigh_epochs(load.flow_counts) - prices_->compute_cost(router, load.record_counts.next);
+}
+
+void SliceLoads::update_multipliers(double step) {
+  if (step > 0) {
+    const auto update_history = [&](double width, double& history) {
+      history += kHistoryStepFactor * step * (kHistoryWeight * width - history);
+    };
+    for (ContextId id = 0; id < width_history_.size(); ++id) {
+      update_history(kSliceWidth * pattern_counts_[id], width_history_[id]);
+    }
+    update_history(objective_.get_problem().options.min_coverage_cap - cut_count_ * kSliceWidth,
+                   cap_history_);
+  }
+  for (size_t router = 0; router < state_.tables.size(); ++router) {
+    State::Table& table = state_.tables[router];
+    if (prices_ != nullptr) prices_->update_price(router, table.load.record_counts.next, step);
+    table.value = compute_table_value(router, table.load);
+  }
+}
+
+// A path weight acts as flows that need no table space. That of a context falls exponentially with
+// the slices that it gains, which is exact as long as the other contexts of its paths do not
+// change.
+void SliceLoads::update_path_weights(double path_scale) {
+  const double cap = objective_.get_problem().options.min_coverage_cap;
+  if (cap == 0) return;
+  const auto visit_routers = [&](const auto& visit) {
+    run_tasks(state_.tables.size(), graph_.get_threads(), [&](size_t router, size_t) {
+      visit(static_cast<RouterId>(router), graph_.get_routed_interval(router));
+    });
+  };
+  std::vector<double> widths(path_weights_.size());
+  visit_routers([&](RouterId router, std::pair<ContextId, ContextId> ids) {
+    const double shed_share = prices_ != nullptr ? 0
+                                                 : 1 - objective_.compute_retained_share(
+                                                           router, state_.tables[router].load);
+    for (ContextId id = ids.first; id < ids.second; ++id) {
+      widths[id] = objective_.is_exempt(id)
+                       ? 1
+                       : kSliceWidth * (pattern_counts_[id] - shed_share * owned_counts_[id]);
+      widths[id] += width_history_[id];
+    }
+  });
+  path_weights_ = compute_soft_minimum_gradient(
+      graph_, widths, cap - cut_count_ * kSliceWidth + cap_history_, path_scale);
+  std::ranges::fill(state_.count_changes, 0);
+  const double scale =
+      objective_.get_forecast().worst_path_weight * std::max(objective_.get_flow_count(), 1.0);
+  visit_routers([&](RouterId router, std::pair<ContextId, ContextId> ids) {
+    double path_value = 0;
+    for (ContextId id = ids.first; id < ids.second; ++id) {
+      path_weights_[id] *= scale;
+      path_value += path_weights_[id] * kSliceWidth * owned_counts_[id];
+    }
+    State::Table& table = state_.tables[router];
+    table.load.flow_counts.open += path_value - std::exchange(path_values_[router], path_value);
+    table.value = compute_table_value(router, table.load);
+  });
+  for (int count = -kSliceCount; count <= kSliceCount; ++count) {
+    const double exponent = -count * kSliceWidth / path_scale;
+    const double limited = std::min(exponent, kMaxPathWeightExponent);
+    decay_integrals_[count + kSliceCount] =
+        -path_scale * std::exp(limited) * (1 + exponent - limited);
+  }
+}
+
+SliceLoads::Change SliceLoads::compute_change(const State& state, ContextId id,
+                                              const SliceSet& slices, int sign) const {
+  const double width = sign * slices.count * kSliceWidth;
+  const double moved_width = sign * compute_moved_width(id, slices);
+  Change change{objective_.compute_context_load(id, width, moved_width),
+                objective_.compute_move_cost(id, moved_width)};
+  if (slices.is_cut) {
+    // Every cut covers all flows, so the flows of one of its contexts are no gain.
+    change.load.flow_counts.open += width * path_weights_[id];
+    change.cost += weigh_epochs(change.load.flow_counts);
+    return change;
+  }
+  const int index = state.count_changes[id] + kSliceCount;
+  change.load.flow_counts.open +=
+      path_weights_[id] * (decay_integrals_[index + sign * slices.count] - decay_integrals_[index]);
+  return change;
+}
+
+double SliceLoads::compute_gain(const State& state, ContextId id, const SliceSet& slices,
+                                int sign) const {
+  const RouterId router = graph_.get_router(id);
+  Change change = compute_change(state, id, slices, sign);
+  change.load.add_load(state.tables[router].load, 1);
+  return compute_table_value(router, change.load) - state.tables[router].value - change.cost;
+}
+
+double SliceLoads::compute_lost_value(ContextId id, const SliceSet& slices) const {
+  return -weigh_epochs(compute_change(state_, id, slices, -1).load.flow_counts);
+}
+
+double SliceLoads::apply_change(ContextId id, const SliceSet& slices, int sign) {
+  const RouterId router = graph_.get_router(id);
+  State::Table& table = state_.tables[router];
+  const Change change = compute_change(state_, id, slices, sign);
+  const int count = sign * slices.count;
+  path_values_[router] +=
+      change.load.flow_counts.open -
+      objective_.compute_context_load(id, count * kSliceWidth, 0).flow_counts.open;
+  owned_counts_[id] = static_cast<int16_t>(owned_counts_[id] + count);
+  if (!slices.is_cut) {
+    pattern_counts_[id] = static_cast<int16_t>(pattern_counts_[id] + count);
+    state_.count_changes[id] = static_cast<int16_t>(state_.count_changes[id] + count);
+  }
+  table.load.add_load(change.load, 1);
+  const double former_value = std::exchange(table.value, compute_table_value(router, table.load));
+  return table.value - former_value - change.cost;
+}
+
+double SliceLoads::relabel_slices(std::span<const ContextId> owners, const SliceSet& slices) {
+  const int count = slices.is_cut ? slices.count : -slices.count;
+  cut_count_ += count;
+  double value = objective_.get_remaining_flow_count();
+  for (ContextId id = 0; id < path_weights_.size(); ++id) {
+    if (graph_.get_context(id).previous == kNoRouter) value += path_weights_[id];
+  }
+  for (const ContextId id : owners) {
+    value -= get_context_value(id);
+    pattern_counts_[id] = static_cast<int16_t>(pattern_counts_[id] - count);
+  }
+  return count * kSliceWidth * value;
+}
+
+bool SliceLoads::is_free_of_cost(ContextId id, const SliceSet& slices) const {
+  if (slices.is_cut) return false;
+  if (prices_ != nullptr) return objective_.get_problem().flow_counts[id] == 0;
+  return objective_.compute_move_cost(id, compute_moved_width(id, slices)) == 0;
+}
+
+double SliceLoads::get_context_value(ContextId id) const {
+  return weigh_epochs(objective_.compute_context_load(id, 1, 0).flow_counts) + path_weights_[id];
+}
+
+}  // namespace flowstitch::controller

@@ -1,0 +1,103 @@
+#include "controller/planner/slice_plan.h"
+
+#include <bit>
+#include <cmath>
+
+#include "controller/planner/evaluation.h"
+#include "controller/planner/parallel_passes.h"
+#include "controller/planner/slice_search.h"
+
+namespace flowstitch::controller {
+namespace {
+
+// See journal/first-order-planner.md for how results depend on these.
+constexpr double kSearchWorstPathWeight = 6;
+constexpr int kFirstRunLength = 16;
+constexpr int kFirstSweepCount = 8;
+constexpr double kSweepCountFactor = 0.7;  // From one run length to the next.
+constexpr double kStageShareFactor = 0.7;
+constexpr double kPathScalePerRun = 2;    // In widths of a run.
+constexpr double kStiffnessPerRun = 0.1;  // Times the number of runs.
+constexpr double kMultiplierStep = 1.2;
+constexpr size_t kWorkPerRun = 500'000;
+// The search ends once this many sweeps together raise the score by less than kMinScoreGain.
+constexpr size_t kStallSweepCount = 3;
+constexpr double kMinScoreGain = 5e-4;
+
+// Gives each run of `length` slices the owners of its middle slice.
+RangesByContext coarsen_ranges(const ContextGraph& graph, const RangesByContext& ranges,
+                               int length) {
+  const SliceGroup slices = SliceGroup::make_equal_slices();
+  const SliceMasks masks =
+      round_to_slices(std::span(ranges).first(graph.get_routed_count()), graph.get_threads());
+  RangesByContext coarse(ranges.size());
+  visit_indexes(graph.get_threads(), masks.size(), [&](size_t id) {
+    SliceMask mask;
+    for (int begin = 0; begin < kSliceCount; begin += length) {
+      if (masks[id].has_slice(begin + length / 2)) {
+        mask |= SliceMask::make_interval(begin, begin + length);
+      }
+    }
+    slices.append_ranges(mask, coarse[id]);
+  });
+  return coarse;
+}
+
+double get_path_scale(int run_length) { return kPathScalePerRun * run_length / kSliceCount; }
+
+Forecast make_search_forecast(const PlanningProblem& problem) {
+  Forecast forecast = make_steady_forecast(problem.input);
+  forecast.extra_record_cost = 0;
+  forecast.worst_path_weight = kSearchWorstPathWeight;
+  return forecast;
+}
+
+}  // namespace
+
+SlicePlan solve_slices(const PlanningProblem& problem, const SolveClock& clock,
+                       const ConflictGraph& conflicts, const RangesByContext& start,
+                       bool is_start_refined) {
+  const Forecast forecast = make_search_forecast(problem);
+  const PathSample no_paths;
+  const ControlObjective objective(problem, forecast, {}, problem.flow_counts, no_paths);
+  BudgetPrices prices(problem);
+  int length = is_start_refined ? 1 : kFirstRunLength;
+  prices.set_stiffness(kStiffnessPerRun * kSliceCount / length);
+  SliceSearch search(objective, conflicts, coarsen_ranges(problem.graph, start, length), 1,
+                     &prices);
+  const auto run_sweep = [&](const DeadlineCheck& is_expired) {
+    prices.set_stiffness(kStiffnessPerRun * kSliceCount / length);
+    search.run_sweep({length, get_path_scale(length), kWorkPerRun, kMultiplierStep}, is_expired);
+  };
+
+  SlicePlan best;
+  std::vector<double> best_scores;
+  const auto keep_better = [&] {
+    RangesByContext ranges = search.build_ranges_within_budgets(get_path_scale(1));
+    const double score = compute_plan_score(
+        evaluate_ranges(problem, ranges, /*is_disjoint=*/!problem.options.allow_overlap),
+        problem.options);
+    if (best_scores.empty() || score > best_scores.back()) best.ranges = std::move(ranges);
+    best_scores.push_back(best_scores.empty() ? score : std::max(score, best_scores.back()));
+  };
+  if (is_start_refined) keep_better();
+  for (double sweep_count = kFirstSweepCount; length > 1; length /= 2) {
+    // Each of the remaining run lengths gets a little more time than the one before.
+    const DeadlineCheck is_expired =
+        clock.start_stage(kStageShareFactor / std::bit_width(unsigned(length)));
+    for (int sweep = 0; sweep < std::lround(sweep_count); ++sweep) run_sweep(is_expired);
+    sweep_count *= kSweepCountFactor;
+  }
+  do {
+    run_sweep(problem.deadline_check);
+    keep_better();
+  } while (!problem.is_expired() &&
+           (best_scores.size() <= kStallSweepCount ||
+            best_scores.back() > best_scores.rbegin()[kStallSweepCount] + kMinScoreGain));
+  for (size_t router = 0; router < problem.input.routers.size(); ++router) {
+    best.budget_values.push_back(prices.get_budget_value(router));
+  }
+  return best;
+}
+
+}  // namespace flowstitch::controller

@@ -1,0 +1,36 @@
+// Divides the time limit of a solve among its stages, without reading a clock itself.
+#pragma once
+
+#include <algorithm>
+#include <vector>
+
+#include "controller/planner/planner.h"
+
+namespace flowstitch::controller {
+
+class SolveClock {
+ public:
+  // Starts the time limit. With an empty `start_timer`, all checks are empty.
+  explicit SolveClock(const SolveTimer& start_timer) {
+    for (int tick = 1; tick <= kTickCount; ++tick) {
+      ticks_.push_back(start_timer ? start_timer(static_cast<double>(tick) / kTickCount)
+                                   : DeadlineCheck());
+    }
+  }
+
+  // Returns a check that expires after about `share` of the time that remains.
+  DeadlineCheck start_stage(double share) const {
+    const auto next = std::ranges::partition_point(
+        ticks_, [](const DeadlineCheck& is_expired) { return is_expired && is_expired(); });
+    const auto count = static_cast<ptrdiff_t>(share * static_cast<double>(ticks_.end() - next));
+    return *std::min(next + count, ticks_.end() - 1);
+  }
+  const DeadlineCheck& get_deadline() const { return ticks_.back(); }
+
+ private:
+  static constexpr int kTickCount = 128;
+
+  std::vector<DeadlineCheck> ticks_;
+};
+
+}  // namespace flowstitch::controller
