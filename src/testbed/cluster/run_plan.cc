@@ -8,6 +8,7 @@
 
 #include "common/base/error.h"
 #include "common/base/file.h"
+#include "common/base/log.h"
 #include "common/config/secrets.h"
 #include "common/formats/network_files.h"
 #include "common/formats/table_reader.h"
@@ -33,6 +34,8 @@ constexpr size_t kMaxPartCount = 16;
 constexpr double kSampledFlowsPerPart = 160'000;  // In one epoch.
 // Of one link state. This limits the observer's result, which has them for each report.
 constexpr double kListedPathCount = 50'000;
+
+constexpr double kStoredBytesPerRecord = 50;  // With indexes.
 
 struct HostRow {
   std::string name;
@@ -177,11 +180,23 @@ size_t select_egress_count(const Scenario& scenario, const RoutePeriod& routes) 
   return std::ceil(kListedPathCount / total_count * static_cast<double>(edges.size()));
 }
 
+double count_demanded_flows(const Scenario& scenario) {
+  double flow_count = 0;
+  for (const Demand& demand : scenario.demands) flow_count += demand.flow_count;
+  return flow_count;
+}
+
+double estimate_replica_bytes(const Scenario& scenario, size_t shard_count) {
+  const double total_budget =
+      std::accumulate(scenario.record_budgets.begin(), scenario.record_budgets.end(), 0.0);
+  return kStoredBytesPerRecord * std::min(count_demanded_flows(scenario), total_budget) *
+         static_cast<double>(scenario.epoch_count) / static_cast<double>(shard_count);
+}
+
 // The hosts of routers check the sample, because servers may be cut off, and are being measured.
 void plan_check(const Scenario& scenario, const TestbedOptions& options,
                 std::span<HostAssignment* const> router_hosts, RunPlan& plan) {
-  double flow_count = 0;
-  for (const Demand& demand : scenario.demands) flow_count += demand.flow_count;
+  const double flow_count = count_demanded_flows(scenario);
   size_t part_count = 1;
   if (scenario.capture_path.empty()) {
     part_count = std::min(router_hosts.size(), kMaxPartCount);
@@ -243,6 +258,9 @@ RunPlan prepare_run(const PrepareOptions& options) {
   if (options.run.provides_demands) {
     write_demands(deployment.get_demands_path(), scenario.topology, scenario.demands);
   }
+  log_info(
+      "each collector will store about {:.1f} GB; an epoch that retention deletes counts as lost",
+      estimate_replica_bytes(scenario, deployment.get_shard_count()) / 1e9);
   return plan;
 }
 
