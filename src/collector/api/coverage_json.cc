@@ -4,7 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
-#include "collector/coverage/path_evaluation.h"
+#include "collector/coverage/path_losses.h"
 #include "collector/coverage/summary_metrics.h"
 #include "common/base/hash_ranges.h"
 #include "common/batch/numeric_key.h"
@@ -214,13 +214,14 @@ Json describe_path(const Deployment& deployment, const EpochReport& report,
                    const RoutedPath& path) {
   const EpochRecordings& recordings = report.get_recordings();
   const ContextIndex& index = report.get_paths().get_index();
-  PathEvaluator evaluator(index);
+  const auto [coverage, worst_time] = PathEvaluator(index).evaluate_path(path);
+  LossFinder loss_finder(index);
   Json result = {{"routers", Json::array()},
-                 {"coverage", evaluator.compute_coverage(path)},
+                 {"coverage", coverage},
                  {"routed_intervals_us", describe_intervals(path.intervals)},
                  {"uncovered_ranges", describe_ranges(find_uncovered_ranges(index, path))},
                  {"losses", Json::array()}};
-  for (const PathLoss& loss : evaluator.list_losses()) {
+  for (const PathLoss& loss : loss_finder.find_path_losses(path, worst_time)) {
     const pb::Gap* gap = loss.gap_index == index.get_unassigned_gap_index()
                              ? nullptr
                              : &recordings.gaps[loss.gap_index];

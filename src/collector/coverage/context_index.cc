@@ -1,10 +1,9 @@
 #include "collector/coverage/context_index.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
-#include <tuple>
+#include <iterator>
 #include <utility>
 
 #include "common/base/parallel.h"
@@ -12,8 +11,6 @@
 namespace flowstitch::collector {
 namespace {
 
-// The slices only filter the search for overlaps, so these affect no result.
-constexpr size_t kMaxSliceCount = 2048;
 constexpr size_t kMaxCountedTileCount = 200'000;
 constexpr int kSlicePrefixShift = 18;
 
@@ -81,16 +78,21 @@ class TilingBuilder {
   Tiling merged_column_;
 };
 
-void append_terms(std::span<const Tile> tiles, std::vector<MassTerm>& terms) {
+// Returns the mass of the tiles that span all `time_count` critical times, which get no term.
+Mass append_terms(std::span<const Tile> tiles, size_t time_count, std::vector<MassTerm>& terms) {
   const auto first_index = std::ssize(terms);
-  for (const Tile& tile : tiles) {
-    auto term = std::find_if(terms.begin() + first_index, terms.end(), [&](const MassTerm& other) {
-      return other.times == tile.area.times && other.gap_index == tile.gap_index;
-    });
-    if (term == terms.end()) term = terms.insert(term, {tile.area.times, tile.gap_index});
-    term->held_mass += tile.area.get_width() * tile.share;
-    term->lost_mass += tile.area.get_width() * (kFullShare - tile.share);
+  Mass constant_mass = 0;
+  for (const auto& [area, share, gap_index] : tiles) {
+    if (area.times.end - area.times.begin == time_count) {
+      constant_mass += area.get_width() * share;
+      continue;
+    }
+    auto term =
+        std::ranges::find(terms.begin() + first_index, terms.end(), area.times, &MassTerm::times);
+    if (term == terms.end()) term = terms.insert(term, {area.times});
+    term->mass += area.get_width() * share;
   }
+  return constant_mass;
 }
 
 }  // namespace
@@ -104,6 +106,7 @@ ContextIndex::ContextIndex(const EpochRecordings& recordings,
   add_holding_ends(epoch_end_us);
   run_tasks(routers_.size(), {thread_count},
             [&](size_t router, size_t /*thread_index*/) { add_tiles(router); });
+  add_context_keys();
   choose_slices();
   run_tasks(routers_.size(), {thread_count},
             [&](size_t router, size_t /*thread_index*/) { add_slice_masks(routers_[router]); });
@@ -147,21 +150,46 @@ void ContextIndex::add_tiles(RouterId router) {
       indexed.hiding_gap_indexes.push_back(gap_index);
     }
   }
+  indexed.contexts.resize(recording.recordings.size());
+  // The spans point into the storage only once it has its final address.
+  struct Offsets {
+    size_t tiles, held_tiles, end_tiles, terms, end_terms;
+  };
+  std::vector<Offsets> offsets(indexed.contexts.size());
   TilingBuilder builder(*this, router);
-  std::vector<std::pair<size_t, size_t>> counts;  // Of each context's tiles and terms.
-  for (const ContextRecording& context : recording.recordings) {
-    const Tiling& tiles = builder.build_tiling(context);
+  for (size_t index = 0; index < offsets.size(); ++index) {
+    const Tiling& tiles = builder.build_tiling(recording.recordings[index]);
+    offsets[index].tiles = offsets[index].held_tiles = indexed.tiles.size();
     indexed.tiles.insert(indexed.tiles.end(), tiles.begin(), tiles.end());
-    const size_t first_term_index = indexed.terms.size();
-    append_terms(tiles, indexed.terms);
-    counts.emplace_back(tiles.size(), indexed.terms.size() - first_term_index);
+    if (!std::ranges::all_of(tiles, &Tile::share)) {
+      offsets[index].held_tiles = indexed.tiles.size();
+      std::ranges::copy_if(tiles, std::back_inserter(indexed.tiles), &Tile::share);
+    }
+    offsets[index].end_tiles = indexed.tiles.size();
+    offsets[index].terms = indexed.terms.size();
+    indexed.contexts[index].constant_mass =
+        append_terms(std::span(indexed.tiles).subspan(offsets[index].held_tiles), get_time_count(),
+                     indexed.terms);
+    offsets[index].end_terms = indexed.terms.size();
   }
-  const Tile* tiles = indexed.tiles.data();
-  const MassTerm* terms = indexed.terms.data();
-  for (const auto& [tile_count, term_count] : counts) {
-    indexed.contexts.push_back({{tiles, tile_count}, {terms, term_count}});
-    tiles += tile_count;
-    terms += term_count;
+  for (size_t index = 0; index < offsets.size(); ++index) {
+    const auto& [tiles, held_tiles, end_tiles, terms, end_terms] = offsets[index];
+    const Tile* storage = indexed.tiles.data();
+    IndexedContext& context = indexed.contexts[index];
+    context.tiles = {storage + tiles, storage + (held_tiles == tiles ? end_tiles : held_tiles)};
+    context.held_tiles = {storage + held_tiles, storage + end_tiles};
+    context.terms = {indexed.terms.data() + terms, indexed.terms.data() + end_terms};
+  }
+}
+
+void ContextIndex::add_context_keys() {
+  size_t key_count = 0;
+  for (const RouterRecording& router : recordings_.routers) key_count += router.context_keys.size();
+  contexts_.reserve(key_count);
+  for (RouterId router = 0; router < routers_.size(); ++router) {
+    for (const auto& [hops, recording_index] : recordings_.routers[router].context_keys) {
+      contexts_[unpack_hops(router, hops).pack()] = &routers_[router].contexts[recording_index];
+    }
   }
 }
 
@@ -180,7 +208,7 @@ void ContextIndex::choose_slices() {
   std::vector<std::pair<int64_t, uint32_t>> boundaries;
   for (const auto& [hash, count] : counts) boundaries.emplace_back(-count, hash);
   std::ranges::sort(boundaries);
-  boundaries.resize(std::min(boundaries.size(), kMaxSliceCount));
+  boundaries.resize(std::min(boundaries.size(), kSliceCount));
   for (const auto& [count, hash] : boundaries) slice_first_hashes_.push_back(hash);
   std::ranges::sort(slice_first_hashes_);
   uint16_t slice = 0;
@@ -197,14 +225,11 @@ size_t ContextIndex::find_slice(uint32_t hash) const {
 }
 
 void ContextIndex::add_slice_masks(IndexedRouter& router) const {
-  router.slice_masks.resize(router.contexts.size() * get_mask_word_count());
-  uint64_t* mask = router.slice_masks.data();
   for (IndexedContext& context : router.contexts) {
-    for (const Tile& tile : context.tiles) {
-      set_bit_range(find_slice(tile.area.first_hash), find_slice(tile.area.last_hash), mask);
+    for (const Tile& tile : context.held_tiles) {
+      set_bit_range(find_slice(tile.area.first_hash), find_slice(tile.area.last_hash),
+                    context.slice_mask.data());
     }
-    context.slice_mask = mask;
-    mask += get_mask_word_count();
   }
 }
 

@@ -1,6 +1,9 @@
 // The recordings of all contexts of one epoch, in the form in which paths are evaluated.
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
 #include <cstdint>
 #include <span>
 #include <vector>
@@ -12,18 +15,23 @@
 
 namespace flowstitch::collector {
 
-// What some tiles with equal times and gap add to a path, or what an overlap takes back.
+// Hash slices only filter the search for overlaps, so their count affects no result.
+inline constexpr size_t kSliceCount = 1024;
+using SliceMask = std::array<uint64_t, kSliceCount / kWordBits>;
+
+// A mass that is held at some critical times.
 struct MassTerm {
   TimeRange times;
-  uint32_t gap_index = 0;
-  Mass held_mass = 0;
-  Mass lost_mass = 0;  // Charged to the gap.
+  Mass mass = 0;
 };
 
-struct IndexedContext {
-  std::span<const Tile> tiles;           // A Tiling.
-  std::span<const MassTerm> terms;       // The sums of the tiles.
-  const uint64_t* slice_mask = nullptr;  // One bit for each hash slice that a tile touches.
+struct alignas(64) IndexedContext {
+  SliceMask slice_mask{};            // The slices that held_tiles touch.
+  std::span<const Tile> tiles;       // A Tiling.
+  std::span<const Tile> held_tiles;  // Those with a share above 0.
+  // The sum of the tiles: the mass that is held at all times, and the rest.
+  Mass constant_mass = 0;
+  std::span<const MassTerm> terms;
 };
 
 // The coverage of a path can fall only when a holding ends or the path becomes routed, so only
@@ -43,13 +51,12 @@ class ContextIndex {
     return routers_[router].hiding_gap_indexes;
   }
 
-  // Returns nullptr if the context has no tile.
+  // Returns nullptr if the context had no range.
   const IndexedContext* find_context(const Context& context) const {
-    const uint32_t index = recordings_.routers[context.router].find_recording_index(context);
-    if (index == kNoRecording) return nullptr;
-    const IndexedContext& indexed = routers_[context.router].contexts[index];
-    return indexed.tiles.empty() ? nullptr : &indexed;
+    const auto entry = contexts_.find(context.pack());
+    return entry == contexts_.end() ? nullptr : entry->second;
   }
+  void prefetch_context(const Context& context) const { contexts_.prefetch(context.pack()); }
 
   size_t get_time_count() const { return critical_times_us_.size(); }
   // The critical times within [begin_us, end_us).
@@ -58,7 +65,6 @@ class ContextIndex {
   void find_routed_times(std::span<const TimeInterval> intervals,
                          std::vector<TimeRange>& ranges) const;
 
-  size_t get_mask_word_count() const { return count_words(slice_first_hashes_.size()); }
   uint32_t get_slice_first_hash(size_t slice) const { return slice_first_hashes_[slice]; }
   uint32_t get_slice_last_hash(size_t slice) const {
     return slice + 1 < slice_first_hashes_.size() ? slice_first_hashes_[slice + 1] - 1 : UINT32_MAX;
@@ -71,11 +77,11 @@ class ContextIndex {
     // The storage of `contexts`.
     Tiling tiles;
     std::vector<MassTerm> terms;
-    std::vector<uint64_t> slice_masks;
   };
 
   void add_holding_ends(int64_t epoch_end_us);
   void add_tiles(RouterId router);
+  void add_context_keys();
   void choose_slices();
   size_t find_slice(uint32_t hash) const;
   void add_slice_masks(IndexedRouter& router) const;
@@ -85,6 +91,7 @@ class ContextIndex {
   std::vector<uint32_t> slice_first_hashes_;  // Ascending, from 0.
   std::vector<uint16_t> slices_by_prefix_;    // The slice of the first hash with each prefix.
   std::vector<IndexedRouter> routers_;
+  absl::flat_hash_map<uint64_t, const IndexedContext*> contexts_;  // By Context::pack.
 };
 
 }  // namespace flowstitch::collector

@@ -28,7 +28,7 @@ void add_context_claims(std::span<const Claim> claims, const pb::Manifest* manif
                         ClaimsByContext& claims_by_context) {
   for (auto first = claims.begin(); first != claims.end();) {
     const auto last = std::ranges::upper_bound(first, claims.end(), first->hops, {}, &Claim::hops);
-    claims_by_context[get_context_key(unpack_hops(0, first->hops))].push_back(
+    claims_by_context[first->hops].push_back(
         {{first, last}, manifest});
     first = last;
   }
@@ -216,10 +216,9 @@ class RecordingsReader {
   void add_contexts(const ClaimsByContext& claims_by_context, RouterRecording& router) const {
     std::map<ContextRecording, uint32_t> indexes;
     for (const auto& [key, sources] : claims_by_context) {
-      router.context_keys.push_back(key);
       const auto entry = indexes.try_emplace(
           build_context_recording(config_.timing, snapshot_.epoch, sources), indexes.size());
-      router.recording_indexes.push_back(entry.first->second);
+      router.context_keys.push_back({key, entry.first->second});
     }
     router.recordings.resize(indexes.size());
     while (!indexes.empty()) {
@@ -287,8 +286,10 @@ class RecordingsReader {
 
 const ContextRecording* EpochRecordings::find_context(const Context& context) const {
   const RouterRecording& router = routers[context.router];
-  const uint32_t index = router.find_recording_index(context);
-  return index == kNoRecording ? nullptr : &router.recordings[index];
+  const uint32_t hops = pack_hops(context.previous, context.next);
+  const auto entry = std::ranges::lower_bound(router.context_keys, hops, {}, &ContextKey::hops);
+  if (entry == router.context_keys.end() || entry->hops != hops) return nullptr;
+  return &router.recordings[entry->recording_index];
 }
 
 bool CoverageConfig::is_epoch_settled(const EpochSnapshot& snapshot) const {

@@ -13,11 +13,10 @@
 
 namespace flowstitch::collector {
 
-inline constexpr uint32_t kNoRecording = UINT32_MAX;
-
-inline uint32_t get_context_key(const Context& context) {
-  return pack_hops(context.next, context.previous);
-}
+struct ContextKey {
+  uint32_t hops = 0;  // A result of pack_hops.
+  uint32_t recording_index = 0;  // Into RouterRecording::recordings.
+};
 
 struct RouterRecording {
   bool has_manifest = false;
@@ -30,23 +29,8 @@ struct RouterRecording {
   uint32_t record_budget = 0;
   double retained_share = 1;        // The least of its manifests.
   std::vector<size_t> gap_indexes;  // Into EpochRecordings::gaps.
-  // Parallel arrays, ascending by get_context_key, which is the order in which a search
-  // from the egress visits the contexts.
-  std::vector<uint32_t> context_keys;
-  std::vector<uint32_t> recording_indexes;   // Into `recordings`.
+  std::vector<ContextKey> context_keys;      // Ascending.
   std::vector<ContextRecording> recordings;  // Distinct.
-
-  // Returns kNoRecording if the context had no range.
-  uint32_t find_recording_index(const Context& context) const {
-    if (context_keys.empty()) return kNoRecording;
-    const uint32_t key = get_context_key(context);
-    // A binary search without branches, which would be mispredicted half of the time.
-    size_t index = 0;
-    for (size_t length = context_keys.size(); length > 1; length -= length / 2) {
-      index = context_keys[index + length / 2] <= key ? index + length / 2 : index;
-    }
-    return context_keys[index] == key ? recording_indexes[index] : kNoRecording;
-  }
 };
 
 struct EpochRecordings {
@@ -62,11 +46,12 @@ struct EpochRecordings {
   const ContextRecording* find_context(const Context& context) const;
 };
 
-// For one egress router.
+// For one egress router. The defaults depend on the size of the network.
 struct PathLimits {
-  // With more paths, classify_paths bounds them. The default grows with the router count.
-  std::optional<size_t> max_enumerated_path_count;
-  size_t max_exact_class_count = 32'768;
+  std::optional<size_t> max_suffix_count;  // With more, classify_paths bounds the paths.
+  std::optional<size_t> max_exact_class_count;
+  // If the lossy paths have more tiles, the causes are found for a sample of those paths.
+  std::optional<size_t> max_explained_tile_count;
 };
 
 struct CoverageConfig {

@@ -74,7 +74,7 @@ void add_path_totals(const ListedPaths& paths, pb::CoverageSummary& summary) {
   summary.set_expected_coverage(totals.coverage_sum / divisor);
   for (int index = 0; index < summary.gaps_size(); ++index) {
     pb::Gap& gap = *summary.mutable_gaps(index);
-    gap.set_path_count(limit_path_count(totals.lossy_path_counts[index]));
+    gap.set_path_count(limit_path_count(std::min(std::round(totals.lossy_path_counts[index]), totals.path_count - totals.full_path_count)));
     gap.set_expected_loss(totals.loss_sums[index] / divisor);
   }
 }

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <deque>
 #include <functional>
+#include <numbers>
 
 #include "collector/coverage/path_classes.h"
+#include "collector/coverage/suffix_tree.h"
 #include "common/base/parallel.h"
 
 namespace flowstitch::collector {
@@ -12,10 +14,14 @@ namespace {
 
 // The egress routers are summed in this many parts, so that all replicas round alike.
 constexpr size_t kEgressPartCount = 64;
-// From about this many paths to an egress per router of the network, classes are faster.
-constexpr size_t kMaxEnumeratedPathsPerRouter = 64;
-// Limits the exact classes of all egress routers together.
+
+// The defaults of PathLimits. From about 64 suffixes per router of the network, classes
+// are faster than an enumeration.
+constexpr size_t kMaxSuffixesPerRouter = 64;
+constexpr size_t kMaxExactClassCount = 32'768;
 constexpr size_t kMaxExactClassCountPerReport = 4'000'000;
+constexpr size_t kMaxExplainedTilesPerRouter = 2;
+constexpr size_t kMaxExplainedTilesPerReport = 6'000'000;
 
 }  // namespace
 
@@ -33,92 +39,137 @@ void PathTotals::add_totals(const PathTotals& other) {
 class ListedPaths::EgressEvaluator {
  public:
   EgressEvaluator(const ListedPaths& listed, const PathLimits& limits)
-      : routes_(listed.routes_),
-        index_(listed.index_),
-        max_path_count_(limits.max_enumerated_path_count.value_or(
-            std::max(limits.max_exact_class_count,
-                     kMaxEnumeratedPathsPerRouter * routes_.get_router_count()))),
-        max_exact_class_count_(
-            std::min(limits.max_exact_class_count,
-                     kMaxExactClassCountPerReport / (routes_.get_edge_routers().size() + 1))),
-        paths_(routes_),
-        evaluator_(index_) {}
+      : routes_(listed.routes_), index_(listed.index_) {
+    const size_t router_count = routes_.get_router_count();
+    const size_t egress_count = std::max<size_t>(routes_.get_edge_routers().size(), 1);
+    max_suffix_count_ = limits.max_suffix_count.value_or(
+        std::max(kMaxExactClassCount, kMaxSuffixesPerRouter * router_count));
+    max_exact_class_count_ = limits.max_exact_class_count.value_or(
+        std::min(kMaxExactClassCount, kMaxExactClassCountPerReport / egress_count));
+    max_explained_tile_count_ = limits.max_explained_tile_count.value_or(std::max(
+        kMaxExplainedTilesPerRouter * router_count, kMaxExplainedTilesPerReport / egress_count));
+  }
 
   // Adds to `totals`, and returns the least coverage by ingress.
   std::vector<double> evaluate_egress(RouterId egress, std::span<const IngressWeight> weights,
                                       PathTotals& totals) {
     paths_.select_egress(egress);
-    path_counts_.assign(routes_.get_router_count(), 0);
-    size_t path_count = 0;
-    const bool can_enumerate = paths_.visit_paths([&](const RoutedPath& path) {
-      ++path_counts_[path.routers.front()];
-      return ++path_count <= max_path_count_;
-    });
-    std::vector<PathClass> classes;
-    if (!can_enumerate) {
-      classes = classify_paths(index_, paths_, max_exact_class_count_);
-      std::ranges::fill(path_counts_, 0);
-      for (const PathClass& paths : classes) path_counts_[paths.ingress] += paths.path_count;
+    // All pairs share one more flow, so that a pair without sampled flows still counts.
+    pairs_.assign(routes_.get_router_count(),
+                  {.weight = 1 / std::pow(routes_.get_edge_routers().size(), 2)});
+    for (const auto& [ingress, flow_count] : weights) pairs_[ingress].weight += flow_count;
+    if (tree_.build_tree(paths_, max_suffix_count_)) {
+      evaluate_paths();
+      explain_paths(totals);
+    } else {
+      evaluate_classes(totals);
     }
-    weigh_paths(weights);
-
-    std::vector<double> min_coverages(routes_.get_router_count(), HUGE_VAL);
-    const auto add_paths = [&](RouterId ingress, double count, double min_coverage,
-                               double mean_coverage, std::span<const PathLoss> losses) {
-      min_coverages[ingress] = std::min(min_coverages[ingress], min_coverage);
-      totals.path_count += count;
-      if (min_coverage == 1) totals.full_path_count += count;
-      const double weight = count * path_weights_[ingress];
-      coverage_sums_[ingress] += count * mean_coverage;
-      for (const auto& [gap_index, share] : losses) {
-        totals.lossy_path_counts[gap_index] += count;
-        totals.loss_sums[gap_index] += weight * share;
-      }
-    };
-    for (const PathClass& paths : classes) {
-      add_paths(paths.ingress, paths.path_count, paths.min_coverage, paths.mean_coverage,
-                paths.losses);
-    }
-    if (can_enumerate) {
-      paths_.visit_paths([&](const RoutedPath& path) {
-        const double coverage = evaluator_.compute_coverage(path);
-        add_paths(path.routers.front(), 1, coverage, coverage, evaluator_.list_losses());
-        return true;
-      });
-    }
-    // This order of operations gives exactly weight_sum if every path is fully covered.
-    for (const RouterId ingress : routes_.get_edge_routers()) {
-      if (path_counts_[ingress] == 0) continue;
-      totals.weight_sum += pair_weights_[ingress];
-      totals.coverage_sum +=
-          pair_weights_[ingress] * (coverage_sums_[ingress] / path_counts_[ingress]);
+    std::vector<double> min_coverages;
+    min_coverages.reserve(pairs_.size());
+    for (const Pair& pair : pairs_) {
+      min_coverages.push_back(pair.min_coverage);
+      if (pair.path_count == 0) continue;
+      totals.path_count += pair.path_count;
+      totals.full_path_count += pair.full_path_count;
+      totals.weight_sum += pair.weight;
+      totals.coverage_sum += pair.weight * (pair.coverage_sum / pair.path_count);
     }
     return min_coverages;
   }
 
  private:
-  void weigh_paths(std::span<const IngressWeight> weights) {
-    // All pairs share one more flow, so that a pair without sampled flows still counts.
-    pair_weights_.assign(path_counts_.size(), 1 / std::pow(routes_.get_edge_routers().size(), 2));
-    for (const auto& [ingress, flow_count] : weights) pair_weights_[ingress] += flow_count;
-    path_weights_.resize(path_counts_.size());
-    for (size_t ingress = 0; ingress < path_counts_.size(); ++ingress) {
-      path_weights_[ingress] = pair_weights_[ingress] / std::max(path_counts_[ingress], 1.0);
+  struct Pair {
+    double weight = 0;
+    double path_count = 0;
+    double full_path_count = 0;
+    double coverage_sum = 0;
+    double min_coverage = HUGE_VAL;
+
+    double get_path_weight() const { return weight / path_count; }
+    void add_paths(double count, double least_coverage, double mean_coverage) {
+      path_count += count;
+      full_path_count += least_coverage == 1 ? count : 0;
+      coverage_sum += count * mean_coverage;
+      min_coverage = std::min(min_coverage, least_coverage);
     }
-    coverage_sums_.assign(path_counts_.size(), 0);
+  };
+
+  void evaluate_classes(PathTotals& totals) {
+    const std::vector<PathClass> classes = classify_paths(index_, paths_, max_exact_class_count_);
+    for (const PathClass& paths : classes) {
+      pairs_[paths.ingress].add_paths(paths.path_count, paths.min_coverage, paths.mean_coverage);
+    }
+    for (const PathClass& paths : classes) {
+      const double weight = paths.path_count * pairs_[paths.ingress].get_path_weight();
+      for (const auto& [gap_index, share] : paths.losses) {
+        totals.lossy_path_counts[gap_index] += paths.path_count;
+        totals.loss_sums[gap_index] += weight * share;
+      }
+    }
+  }
+
+  void evaluate_paths() {
+    lossy_paths_.clear();
+    lossy_tile_count_ = 0;
+    tree_.evaluate_paths([&](const EvaluatedPath& path) {
+      pairs_[path.ingress].add_paths(1, path.result.coverage, path.result.coverage);
+      if (path.result.coverage == 1) return;
+      lossy_paths_.push_back(path);
+      lossy_tile_count_ += path.tile_count + 1;
+    });
+  }
+
+  // Finds the causes on all lossy paths or, if they have too many tiles, on a systematic sample.
+  // Half of that is uniform, for the path counts, and half is in proportion to the weighted loss.
+  void explain_paths(PathTotals& totals) {
+    if (lossy_paths_.empty()) return;
+    double total_loss = 0;
+    for (const Pair& pair : pairs_) {
+      if (pair.path_count > 0) total_loss += pair.weight * (1 - pair.coverage_sum / pair.path_count);
+    }
+    const auto path_count = static_cast<double>(lossy_paths_.size());
+    const double sampled_share =
+        static_cast<double>(max_explained_tile_count_) / static_cast<double>(lossy_tile_count_);
+    const double half_sample_size = std::max(sampled_share * path_count / 2, 1.0);
+    const double min_probability = sampled_share >= 1 ? 1 : half_sample_size / path_count;
+    const double probability_per_loss = total_loss > 0 ? half_sample_size / total_loss : 0;
+    // Multiples of the golden ratio give evenly spread offsets.
+    double position = std::fmod(paths_.get_egress() * std::numbers::phi, 1);
+    double sampled_loss = 0;
+    weighted_losses_.clear();
+    for (const EvaluatedPath& path : lossy_paths_) {
+      const auto [coverage, worst_time] = path.result;
+      const double weight = pairs_[path.ingress].get_path_weight();
+      const double probability =
+          std::min(min_probability + probability_per_loss * weight * (1 - coverage), 1.0);
+      position += probability;
+      if (position < 1) continue;
+      position -= 1;
+      for (const auto& [gap_index, share] :
+           loss_finder_.find_path_losses(tree_.get_path(path.suffix_index), worst_time)) {
+        totals.lossy_path_counts[gap_index] += 1 / probability;
+        weighted_losses_.push_back({gap_index, weight * share / probability});
+        sampled_loss += weighted_losses_.back().share;
+      }
+    }
+    const double scale = sampled_share >= 1 || sampled_loss == 0 ? 1 : total_loss / sampled_loss;
+    for (const auto& [gap_index, loss] : weighted_losses_) totals.loss_sums[gap_index] += scale * loss;
   }
 
   const EpochRoutes& routes_;
   const ContextIndex& index_;
-  const size_t max_path_count_;
-  const size_t max_exact_class_count_;
-  PathEnumerator paths_;
-  PathEvaluator evaluator_;
-  // These are indexed by ingress.
-  std::vector<double> path_counts_;
-  std::vector<double> pair_weights_;
-  std::vector<double> path_weights_;
-  std::vector<double> coverage_sums_;
+  size_t max_suffix_count_;
+  size_t max_exact_class_count_;
+  size_t max_explained_tile_count_;
+  PathEnumerator paths_{routes_};
+  SuffixTree tree_{index_};
+  LossFinder loss_finder_{index_};
+
+  // Of the current egress router.
+  std::vector<Pair> pairs_;              // Indexed by ingress.
+  std::vector<EvaluatedPath> lossy_paths_;
+  size_t lossy_tile_count_ = 0;  // Each path counts as one more tile.
+  std::vector<PathLoss> weighted_losses_;
 };
 
 ListedPaths::ListedPaths(const CoverageConfig& config, Epoch epoch,

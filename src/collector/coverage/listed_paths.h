@@ -23,8 +23,9 @@ struct PathTotals {
   double weight_sum = 0;
   // These sums add the mean over each pair's paths times the pair's weight.
   double coverage_sum = 0;
-  std::vector<double> loss_sums;          // By gap index.
-  std::vector<double> lossy_path_counts;  // By gap index.
+  // By gap index. They are estimates beyond PathLimits::max_explained_tile_count.
+  std::vector<double> loss_sums;
+  std::vector<double> lossy_path_counts;
 
   void add_totals(const PathTotals& other);
 };
@@ -53,7 +54,7 @@ class ListedPaths {
   // `evaluator` belongs to the calling thread, and uses get_index().
   double compute_path_coverage(const RoutedPath& path, PathEvaluator& evaluator) const {
     const bool is_pair_full = pair_coverages_[path.routers.back()][path.routers.front()] == 1;
-    return is_pair_full ? 1 : evaluator.compute_coverage(path);
+    return is_pair_full ? 1 : evaluator.evaluate_path(path).coverage;
   }
 
  private:

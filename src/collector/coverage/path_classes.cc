@@ -174,7 +174,7 @@ class PathClassifier {
     return spread;
   }
 
-  PathClass evaluate_class(const SuffixClass& whole_paths) const {
+  PathClass evaluate_class(const SuffixClass& whole_paths) {
     PathClass result{whole_paths.next, whole_paths.path_count, 1, 1};
     if (whole_paths.is_covered) return result;
     const ClassBounds bounds = compute_bounds(whole_paths);
@@ -186,18 +186,9 @@ class PathClassifier {
                    result.min_coverage, 1.0);
 
     // The causes are those of the lower envelope, in proportion.
-    Mass unexplained_mass = kFullMass;
-    for (const auto& [area, share, gap_index] : whole_paths.lower) {
-      if (!area.times.contains_time(worst_time)) continue;
-      unexplained_mass -= area.get_width() * kFullShare;
-      if (share == kFullShare) continue;
-      add_loss(gap_index, convert_to_coverage(area.get_width() * (kFullShare - share)),
-               result.losses);
-    }
-    if (unexplained_mass > 0) {
-      add_unexplained_loss(index_, whole_paths.hiding_gap_indexes,
-                           convert_to_coverage(unexplained_mass), result.losses);
-    }
+    const std::span<const PathLoss> losses = loss_finder_.find_tiling_losses(
+        whole_paths.lower, whole_paths.hiding_gap_indexes, worst_time);
+    result.losses.assign(losses.begin(), losses.end());
     double total_share = 0;
     for (const PathLoss& loss : result.losses) total_share += loss.share;
     if (total_share == 0) return result;
@@ -230,6 +221,7 @@ class PathClassifier {
   const ContextIndex& index_;
   PathEnumerator& paths_;
   const size_t max_exact_class_count_;
+  LossFinder loss_finder_{index_};
   size_t class_count_ = 0;
   std::vector<TimeRange> routed_times_;
   std::vector<SuffixClass> longer_suffixes_;  // Those with the next hop count.

@@ -4,7 +4,7 @@
 
 #include <vector>
 
-#include "collector/coverage/path_evaluation.h"
+#include "collector/coverage/path_losses.h"
 
 namespace flowstitch::collector {
 

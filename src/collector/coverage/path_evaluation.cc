@@ -2,10 +2,9 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 #include <tuple>
 #include <utility>
-
-#include "common/base/hash_ranges.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -20,230 +19,159 @@ const Tile* find_first_tile(std::span<const Tile> tiles, uint32_t hash) {
   return first;
 }
 
+// Calls `visit(area, left_tile, right_tile)` for the intersections of the tiles that both tilings
+// have within [first_hash, last_hash].
+void visit_overlaps(std::span<const Tile> left, std::span<const Tile> right, uint32_t first_hash,
+                    uint32_t last_hash, const auto& visit) {
+  const Tile* const left_end = std::to_address(left.end());
+  const Tile* const right_end = std::to_address(right.end());
+  const Tile* left_tile = find_first_tile(left, first_hash);
+  const Tile* right_tile = find_first_tile(right, first_hash);
+  while (left_tile != left_end && right_tile != right_end &&
+         left_tile->area.first_hash <= last_hash) {
+    const bool is_left_before = left_tile->area.last_hash < right_tile->area.first_hash;
+    const bool is_right_before = right_tile->area.last_hash < left_tile->area.first_hash;
+    if (is_left_before == is_right_before) [[unlikely]] {
+      const Tile* tile = right_tile;
+      do {
+        const Rectangle area = left_tile->area.intersect(tile->area);
+        if (area.times.begin < area.times.end) visit(area, *left_tile, *tile);
+      } while (++tile != right_end && tile->area.first_hash <= left_tile->area.last_hash);
+    }
+    left_tile += is_right_before ? 0 : 1;
+    right_tile += is_right_before ? 1 : 0;
+  }
+}
+
+bool have_common_slice(const SliceMask& left, const SliceMask& right) {
+  uint64_t bits = 0;
+#pragma GCC unroll 16
+  for (size_t word = 0; word < left.size(); ++word) bits |= left[word] & right[word];
+  return bits != 0;
+}
+
 }  // namespace
 
-void add_loss(uint32_t gap_index, double share, std::vector<PathLoss>& losses) {
-  const auto loss = std::ranges::find(losses, gap_index, &PathLoss::gap_index);
-  if (loss == losses.end()) {
-    losses.push_back({gap_index, share});
-  } else {
-    loss->share += share;
+SuffixStack::SuffixStack(const ContextIndex& index)
+    : index_(index), suffixes_(1), mass_changes_(index.get_time_count() + 1) {}
+
+PathCoverage SuffixStack::evaluate_hops(std::span<const TimeInterval> intervals) {
+  if (!std::ranges::equal(intervals, routed_intervals_)) {
+    routed_intervals_.assign(intervals.begin(), intervals.end());
+    index_.find_routed_times(intervals, routed_times_);
   }
+  return find_worst_time();
 }
 
-void add_unexplained_loss(const ContextIndex& index, std::span<const uint32_t> hiding_gap_indexes,
-                          double share, std::vector<PathLoss>& losses) {
-  if (hiding_gap_indexes.empty()) add_loss(index.get_unassigned_gap_index(), share, losses);
-  for (const uint32_t gap_index : hiding_gap_indexes) {
-    add_loss(gap_index, share / static_cast<double>(hiding_gap_indexes.size()), losses);
+void SuffixStack::push_hop(size_t kept_count, const IndexedContext* added, bool is_ingress) {
+  hop_count_ = kept_count + 1;
+  if (suffixes_.size() == hop_count_) {
+    suffixes_.emplace_back();
+    owners_.emplace_back();
+    shared_hashes_.emplace_back();
   }
-}
-
-HashRanges find_uncovered_ranges(const ContextIndex& index, const RoutedPath& path) {
-  // A full share at the other times leaves holes only where the path was routed.
-  std::vector<TimeRange> routed_times;
-  index.find_routed_times(path.intervals, routed_times);
-  const auto time_count = static_cast<uint32_t>(index.get_time_count());
-  routed_times.push_back({time_count, time_count});
-  Tiling tiles;
-  uint32_t begin = 0;
-  for (const TimeRange& times : routed_times) {
-    if (begin < times.begin) tiles.push_back({{0, UINT32_MAX, {begin, times.begin}}, kFullShare});
-    begin = times.end;
+  const Suffix& shorter = suffixes_[kept_count];
+  for (const auto& [times, mass] : std::span(terms_).first(term_count_).subspan(shorter.term_count)) {
+    mass_changes_[times.begin] -= mass;
+    mass_changes_[times.end] += mass;
   }
-  for (size_t hop_index = 0; hop_index < path.routers.size(); ++hop_index) {
-    if (const IndexedContext* context = index.find_context(path.get_context(hop_index))) {
-      const Tiling earlier_tiles = std::exchange(tiles, {});
-      append_envelope(Envelope::kUpper, earlier_tiles, context->tiles, tiles);
-    }
-  }
-  HashRanges covered;
-  uint32_t held_time_count = 0;
-  for (size_t tile_index = 0; tile_index < tiles.size(); ++tile_index) {
-    const Rectangle& area = tiles[tile_index].area;
-    if (tile_index > 0 && tiles[tile_index - 1].area.first_hash != area.first_hash) {
-      held_time_count = 0;
-    }
-    if (tiles[tile_index].share > 0) held_time_count += area.times.end - area.times.begin;
-    if (held_time_count == time_count) {
-      covered.push_back({area.first_hash, uint64_t{area.last_hash} + 1});
-    }
-  }
-  return subtract_ranges(get_all_hashes(), normalize_ranges(std::move(covered)));
-}
-
-PathEvaluator::PathEvaluator(const ContextIndex& index)
-    : index_(index),
-      mask_word_count_(index.get_mask_word_count()),
-      united_masks_(mask_word_count_),
-      mass_changes_(index.get_time_count() + 1),
-      changed_time_bits_(mass_changes_.size() / kWordBits + 1),
-      shared_words_(mask_word_count_),
-      lost_masses_(index.get_unassigned_gap_index() + 1) {}
-
-double PathEvaluator::compute_coverage(const RoutedPath& path) {
-  set_path(path);
-  if (!std::ranges::equal(path.intervals, routed_intervals_)) {
-    routed_intervals_.assign(path.intervals.begin(), path.intervals.end());
-    index_.find_routed_times(path.intervals, routed_times_);
-  }
-  find_worst_time();
-  return convert_to_coverage(worst_mass_);
-}
-
-std::span<const PathLoss> PathEvaluator::list_losses() {
-  losses_.clear();
-  if (worst_mass_ == kFullMass) return losses_;
-  for (const MassTerm& term : terms_) {
-    lost_masses_[term.gap_index] += term.times.contains_time(worst_time_) ? term.lost_mass : 0;
-  }
-  Mass unexplained_mass = kFullMass - worst_mass_;
-  losses_.resize(terms_.size());
-  size_t loss_count = 0;
-  for (const MassTerm& term : terms_) {
-    const Mass lost_mass = std::exchange(lost_masses_[term.gap_index], 0);
-    unexplained_mass -= lost_mass;
-    losses_[loss_count] = {term.gap_index, convert_to_coverage(lost_mass)};
-    loss_count += lost_mass != 0 ? 1 : 0;
-  }
-  losses_.resize(loss_count);
-  if (unexplained_mass > 0) {
-    add_unexplained_loss(index_, hiding_gap_indexes_, convert_to_coverage(unexplained_mass),
-                         losses_);
-  }
-  return losses_;
-}
-
-void PathEvaluator::set_path(const RoutedPath& path) {
-  const size_t hop_count = path.routers.size();
-  // A hop's context is kept if its router and both neighbors are.
-  size_t kept_count = 0;
-  if (!hops_.empty() && hops_[0].context.router == path.routers.back()) {
-    const size_t max_kept_count = std::min(hops_.size(), hop_count - 1);
-    while (kept_count < max_kept_count &&
-           hops_[kept_count].context.previous == path.routers[hop_count - 2 - kept_count]) {
-      ++kept_count;
-    }
-  }
-  remove_hops(kept_count);
-  while (hops_.size() < hop_count) add_hop(path.get_context(hop_count - 1 - hops_.size()));
-}
-
-void PathEvaluator::remove_hops(size_t kept_count) {
-  if (kept_count == hops_.size()) return;
-  const Hop& first_removed = hops_[kept_count];
-  for (const MassTerm& term : std::span(terms_).subspan(first_removed.term_count)) {
-    add_mass_change(term.times.begin, -term.held_mass);
-    add_mass_change(term.times.end, term.held_mass);
-  }
-  terms_.resize(first_removed.term_count);
-  owners_.resize(first_removed.owner_count);
-  hiding_gap_indexes_.resize(first_removed.hiding_gap_count);
-  hops_.resize(kept_count);
-}
-
-void PathEvaluator::add_hop(const Context& context) {
-  hops_.push_back({context, static_cast<uint32_t>(owners_.size()),
-                   static_cast<uint32_t>(terms_.size()),
-                   static_cast<uint32_t>(hiding_gap_indexes_.size())});
-  for (const uint32_t gap_index : index_.get_hiding_gap_indexes(context.router)) {
-    hiding_gap_indexes_.push_back(gap_index);
-  }
-  const IndexedContext* added = index_.find_context(context);
+  term_count_ = shorter.term_count;
+  Suffix& suffix = suffixes_[hop_count_] = shorter;
   if (added == nullptr) return;
+  suffix.tile_count += added->tiles.size();
+  if (added->held_tiles.empty()) return;
+  suffix.constant_mass += added->constant_mass;
   for (const MassTerm& term : added->terms) add_term(term);
 
-  const size_t word_count = mask_word_count_;
-  if (united_masks_.size() < (owners_.size() + 2) * word_count) {
-    united_masks_.resize((owners_.size() + 2) * word_count);
+  static constexpr SliceMask kNoSlices{};
+  const SliceMask& later_mask =
+      shorter.owner_count == 0 ? kNoSlices : owners_[shorter.owner_count - 1].united_mask;
+  if (have_common_slice(later_mask, added->slice_mask)) {
+    subtract_overlaps(*added, shorter.owner_count);
   }
-  uint64_t* united_mask = &united_masks_[owners_.size() * word_count];
-  const uint64_t* added_mask = added->slice_mask;
-  uint32_t* shared_words = shared_words_.data();
-  size_t shared_word_count = 0;
-  for (uint32_t word = 0; word < word_count; ++word) {
-    shared_words[shared_word_count] = word;
-    shared_word_count += (united_mask[word] & added_mask[word]) != 0 ? 1 : 0;
-    united_mask[word_count + word] = united_mask[word] | added_mask[word];
-  }
-  if (shared_word_count > 0) {
-    find_overlaps(*added, {shared_words, shared_word_count});
-    subtract_overlaps();
-  }
-  owners_.push_back(added);
+  suffix.term_count = term_count_;
+  if (is_ingress) return;
+  Owner& owner = owners_[suffix.owner_count++];
+  owner.context = added;
+  // The copy tells the compiler that the arrays do not overlap.
+  SliceMask united_mask = later_mask;
+#pragma GCC unroll 16
+  for (size_t word = 0; word < united_mask.size(); ++word) united_mask[word] |= added->slice_mask[word];
+  owner.united_mask = united_mask;
 }
 
-// `shared_words` are the words of the slice mask in which `added` meets any owner.
-void PathEvaluator::find_overlaps(const IndexedContext& added,
-                                  std::span<const uint32_t> shared_words) {
+// At each hash and time, the sum has counted the added tile and the owners' tile with the greatest
+// share. The lesser of the two is subtracted.
+void SuffixStack::subtract_overlaps(const IndexedContext& added, uint32_t owner_count) {
+  // The words of the mask in which `added` meets any owner.
+  std::array<uint8_t, std::tuple_size_v<SliceMask> + 1> words{};
+  size_t word_count = 0;
+  const SliceMask& later_mask = owners_[owner_count - 1].united_mask;
+#pragma GCC unroll 16
+  for (size_t word = 0; word < later_mask.size(); ++word) {
+    words[word_count] = static_cast<uint8_t>(word);
+    word_count += (later_mask[word] & added.slice_mask[word]) != 0 ? 1 : 0;
+  }
+  SliceMask seen_mask{};
+  uint64_t nested_bits = 0;
+  size_t shared_count = 0;
+  for (const Owner& owner : std::span(owners_).first(owner_count)) {
+    const SliceMask& owner_mask = owner.context->slice_mask;
+    uint32_t shared_words = 0;
+    for (const uint8_t word : std::span(words).first(word_count)) {
+      const uint64_t bits = owner_mask[word] & added.slice_mask[word];
+      shared_words |= (bits != 0 ? 1U : 0U) << word;
+      nested_bits |= seen_mask[word] & bits;
+      seen_mask[word] |= bits;
+    }
+    if (shared_words == 0) continue;
+    const size_t first = std::countr_zero(shared_words);
+    const size_t last = std::bit_width(shared_words) - 1;
+    shared_hashes_[shared_count++] = {
+        owner.context,
+        index_.get_slice_first_hash(first * kWordBits +
+                                    std::countr_zero(owner_mask[first] & added.slice_mask[first])),
+        index_.get_slice_last_hash(last * kWordBits - 1 +
+                                   std::bit_width(owner_mask[last] & added.slice_mask[last]))};
+  }
+  const std::span shared = std::span(shared_hashes_).first(shared_count);
+  if (nested_bits != 0) return subtract_nested_overlaps(added, shared);
+  for (const auto& [owner, first_hash, last_hash] : shared) {
+    visit_overlaps(added.held_tiles, owner->held_tiles, first_hash, last_hash,
+                   [&](const Rectangle& area, const Tile& left, const Tile& right) {
+                     add_term({area.times, -(area.get_width() * std::min(left.share, right.share))});
+                   });
+  }
+}
+
+// For owners that may overlap each other within `added`.
+void SuffixStack::subtract_nested_overlaps(const IndexedContext& added,
+                                             std::span<const SharedHashes> shared) {
   overlaps_.clear();
-  for (uint32_t owner_index = 0; owner_index < owners_.size(); ++owner_index) {
-    const uint64_t* owner_mask = owners_[owner_index]->slice_mask;
-    const auto get_shared_bits = [&](uint32_t word) {
-      return owner_mask[word] & added.slice_mask[word];
-    };
-    const auto first = std::ranges::find_if(shared_words, get_shared_bits);
-    if (first == shared_words.end()) continue;
-    const auto last = std::find_if(shared_words.rbegin(), shared_words.rend(), get_shared_bits);
-    const size_t first_slice =
-        size_t{*first} * kWordBits + std::countr_zero(get_shared_bits(*first));
-    const size_t last_slice =
-        size_t{*last} * kWordBits + kWordBits - 1 - std::countl_zero(get_shared_bits(*last));
-    add_overlaps(added, owner_index, index_.get_slice_first_hash(first_slice),
-                 index_.get_slice_last_hash(last_slice));
+  for (const auto& [owner, first_hash, last_hash] : shared) {
+    visit_overlaps(added.held_tiles, owner->held_tiles, first_hash, last_hash,
+                   [&](const Rectangle& area, const Tile& left, const Tile& right) {
+                     overlaps_.push_back({area, &left, right.share});
+                   });
   }
-}
-
-void PathEvaluator::add_overlaps(const IndexedContext& added, uint32_t owner_index,
-                                 uint32_t first_hash, uint32_t last_hash) {
-  const std::span<const Tile> owner_tiles = owners_[owner_index]->tiles;
-  const Tile* const added_end = std::to_address(added.tiles.end());
-  const Tile* const owner_end = std::to_address(owner_tiles.end());
-  const Tile* first_candidate = find_first_tile(owner_tiles, first_hash);
-  for (const Tile* tile = find_first_tile(added.tiles, first_hash);
-       tile != added_end && tile->area.first_hash <= last_hash; ++tile) {
-    while (first_candidate->area.last_hash < tile->area.first_hash) {
-      if (++first_candidate == owner_end) return;
-    }
-    for (const Tile* candidate = first_candidate;
-         candidate != owner_end && candidate->area.first_hash <= tile->area.last_hash;
-         ++candidate) {
-      const Rectangle area = tile->area.intersect(candidate->area);
-      if (!area.is_empty()) overlaps_.push_back({area, tile, candidate, owner_index});
-    }
-  }
-}
-
-// At each hash and time, the sum has counted the owners' tile with the greatest share and the added
-// tile. The lesser of these is subtracted. Of equal shares, the one nearest to the egress stays.
-void PathEvaluator::subtract_overlaps() {
-  if (overlaps_.empty()) return;
-  const bool has_one_owner = overlaps_.front().owner_index == overlaps_.back().owner_index;
-  if (!has_one_owner) {
-    std::ranges::sort(overlaps_, {}, [](const Overlap& overlap) {
-      return std::tuple(overlap.added_tile, kFullShare - overlap.owner_tile->share,
-                        overlap.owner_index);
-    });
-  }
+  std::ranges::sort(overlaps_, {}, [](const Overlap& overlap) {
+    return std::pair(overlap.added_tile, kFullShare - overlap.owner_share);
+  });
   auto first_dominant = overlaps_.begin();
   for (auto overlap = overlaps_.begin(); overlap != overlaps_.end(); ++overlap) {
-    if (has_one_owner || first_dominant->added_tile != overlap->added_tile) {
-      first_dominant = overlap;
-    }
-    const bool is_added_greater = overlap->added_tile->share > overlap->owner_tile->share;
-    subtract_visible_area(overlap->area,
-                          is_added_greater ? *overlap->owner_tile : *overlap->added_tile,
+    if (first_dominant->added_tile != overlap->added_tile) first_dominant = overlap;
+    subtract_visible_area(overlap->area, std::min(overlap->added_tile->share, overlap->owner_share),
                           {first_dominant, overlap});
   }
 }
 
-void PathEvaluator::subtract_visible_area(const Rectangle& area, const Tile& tile,
+void SuffixStack::subtract_visible_area(const Rectangle& area, Share share,
                                           std::span<const Overlap> dominant) {
   for (size_t index = 0; index < dominant.size(); ++index) {
     const Rectangle hidden = area.intersect(dominant[index].area);
     if (hidden.is_empty()) continue;
     const auto subtract_part = [&](uint32_t first_hash, uint32_t last_hash, TimeRange times) {
-      subtract_visible_area({first_hash, last_hash, times}, tile, dominant.subspan(index + 1));
+      subtract_visible_area({first_hash, last_hash, times}, share, dominant.subspan(index + 1));
     };
     if (area.first_hash < hidden.first_hash) {
       subtract_part(area.first_hash, hidden.first_hash - 1, area.times);
@@ -259,54 +187,65 @@ void PathEvaluator::subtract_visible_area(const Rectangle& area, const Tile& til
     }
     return;
   }
-  add_term({area.times, tile.gap_index, -(area.get_width() * tile.share),
-            -(area.get_width() * (kFullShare - tile.share))});
+  add_term({area.times, -(area.get_width() * share)});
 }
 
-inline void PathEvaluator::add_term(const MassTerm& term) {
-  terms_.push_back(term);
-  add_mass_change(term.times.begin, term.held_mass);
-  add_mass_change(term.times.end, -term.held_mass);
+inline void SuffixStack::add_term(const MassTerm& term) {
+  if (term_count_ == terms_.size()) [[unlikely]] terms_.resize(2 * terms_.size() + 1);
+  terms_[term_count_++] = term;
+  mass_changes_[term.times.begin] += term.mass;
+  mass_changes_[term.times.end] -= term.mass;
 }
 
-inline void PathEvaluator::add_mass_change(uint32_t time, Mass change) {
-  const uint64_t is_changed = (mass_changes_[time] += change) != 0 ? 1 : 0;
-  uint64_t& bits = changed_time_bits_[time / kWordBits];
-  bits = (bits & ~(uint64_t{1} << time % kWordBits)) | is_changed << time % kWordBits;
+PathCoverage SuffixStack::find_worst_time() {
+  // Sorting the times of the terms is faster than visiting this many times for each.
+  constexpr size_t kMaxTimesPerTerm = 32;
+  if (index_.get_time_count() <= kMaxTimesPerTerm * (term_count_ + 2) && term_count_ > 0) {
+    return find_worst_time_among(std::views::iota(uint32_t{0}));
+  }
+  changed_times_.assign(1, UINT32_MAX);
+  for (const MassTerm& term : std::span(terms_).first(term_count_)) {
+    changed_times_.insert(changed_times_.end(), {term.times.begin, term.times.end});
+  }
+  std::ranges::sort(changed_times_);
+  changed_times_.erase(std::ranges::unique(changed_times_).begin(), changed_times_.end());
+  return find_worst_time_among(changed_times_);
 }
 
-// The earliest of equal minima.
-void PathEvaluator::find_worst_time() {
+PathCoverage SuffixStack::find_worst_time_among(const auto& changed_times) const {
+  Mass mass = suffixes_[hop_count_].constant_mass;
   Mass worst_mass = UINT64_MAX;
   uint32_t worst_time = 0;
-  Mass mass = 0;
-  size_t word = 0;
-  uint64_t bits = changed_time_bits_[0];
-  // Calls visit_time(time) after each change before `end_time`.
-  const auto apply_changes = [&](uint32_t end_time, const auto& visit_time) {
-    for (;; bits = changed_time_bits_[++word]) {
-      const bool is_last_word = word == end_time / kWordBits;
-      uint64_t applied_bits = is_last_word ? bits & ~(UINT64_MAX << end_time % kWordBits) : bits;
-      bits ^= applied_bits;
-      for (; applied_bits != 0; applied_bits &= applied_bits - 1) {
-        const auto time = static_cast<uint32_t>(word * kWordBits + std::countr_zero(applied_bits));
-        mass += mass_changes_[time];
-        visit_time(time);
-      }
-      if (is_last_word) return;
-    }
-  };
   const auto check_time = [&](uint32_t time) {
     worst_time = mass < worst_mass ? time : worst_time;
     worst_mass = std::min(worst_mass, mass);
   };
-  for (const TimeRange& times : routed_times_) {
-    apply_changes(times.begin + 1, [](uint32_t /*time*/) {});
-    check_time(times.begin);
-    apply_changes(times.end, check_time);
+  auto time = changed_times.begin();
+  for (const auto [begin, end] : routed_times_) {
+    for (; *time <= begin; ++time) mass += mass_changes_[*time];
+    check_time(begin);
+    for (; *time < end; ++time) {
+      mass += mass_changes_[*time];
+      check_time(*time);
+    }
   }
-  worst_mass_ = worst_mass;
-  worst_time_ = worst_time;
+  return {convert_to_coverage(worst_mass), worst_time};
+}
+
+PathCoverage PathEvaluator::evaluate_path(const RoutedPath& path) {
+  const size_t hop_count = path.routers.size();
+  const auto common_count = static_cast<size_t>(
+      std::mismatch(path.routers.rbegin(), path.routers.rend(), previous_routers_.rbegin(),
+                    previous_routers_.rend())
+          .first -
+      path.routers.rbegin());
+  // The first common router may have another previous hop.
+  for (size_t count = std::max<size_t>(common_count, 1) - 1; count < hop_count; ++count) {
+    suffixes_.push_hop(count, index_.find_context(path.get_context(hop_count - 1 - count)),
+                       count + 1 == hop_count);
+  }
+  previous_routers_.assign(path.routers.begin(), path.routers.end());
+  return suffixes_.evaluate_hops(path.intervals);
 }
 
 }  // namespace flowstitch::collector

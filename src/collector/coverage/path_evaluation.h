@@ -7,89 +7,96 @@
 
 namespace flowstitch::collector {
 
-struct PathLoss {
-  uint32_t gap_index = 0;  // Into EpochRecordings::gaps, or ContextIndex::get_unassigned_gap_index.
-  double share = 0;
+struct PathCoverage {
+  double coverage = 0;
+  uint32_t worst_time = 0;  // The first critical time with that coverage.
 };
 
-// Adds `share` to the loss of `gap_index`.
-void add_loss(uint32_t gap_index, double share, std::vector<PathLoss>& losses);
-// Divides `share` equally among `hiding_gap_indexes`, or else charges it to the unassigned gap.
-void add_unexplained_loss(const ContextIndex& index, std::span<const uint32_t> hiding_gap_indexes,
-                          double share, std::vector<PathLoss>& losses);
-
-// The hashes that no context of `path` was recording at some instant at which it was routed.
-HashRanges find_uncovered_ranges(const ContextIndex& index, const RoutedPath& path);
-
-// Adds up the masses of a path's contexts, and subtracts those of their overlaps. It keeps the hops
-// that a path shares with the end of the previous one, so an enumeration from the egress backwards
-// costs about two contexts per path. Not thread-safe.
-class PathEvaluator {
+// Adds up the masses of a path's contexts from the egress backwards, and subtracts those of their
+// overlaps. Paths with a common suffix share its sums. Not thread-safe.
+class SuffixStack {
  public:
-  explicit PathEvaluator(const ContextIndex& index);
+  explicit SuffixStack(const ContextIndex& index);
 
-  // At each instant, a hash has the greatest retained share among the contexts of `path`. Returns
-  // the mean over all hashes at the worst instant at which the path was routed.
-  double compute_coverage(const RoutedPath& path);
+  // Keeps the last `kept_count` hops, and puts `added` before them, which may be null. No hop may
+  // be put before an ingress.
+  void push_hop(size_t kept_count, const IndexedContext* added, bool is_ingress);
 
-  // The causes at the worst instant of the last evaluated path, at most one per gap. Their shares
-  // total 1 - coverage. The result is valid until the next call.
-  std::span<const PathLoss> list_losses();
+  // At each instant, a hash has the greatest retained share among the hops. The coverage is the mean
+  // over all hashes at the worst instant within `intervals`.
+  PathCoverage evaluate_hops(std::span<const TimeInterval> intervals);
+
+  // Of all hops.
+  size_t get_tile_count() const { return suffixes_[hop_count_].tile_count; }
 
  private:
-  struct Hop {
-    Context context;
-    // The sizes of owners_, terms_ and hiding_gap_indexes_ without this hop.
+  // The sums of a path's last hops.
+  struct Suffix {
     uint32_t owner_count = 0;
     uint32_t term_count = 0;
-    uint32_t hiding_gap_count = 0;
+    uint32_t tile_count = 0;
+    Mass constant_mass = 0;
   };
 
-  // The intersection of a tile of the added context with a tile of a later hop.
+  // A hop that holds any hash.
+  struct Owner {
+    const IndexedContext* context = nullptr;
+    SliceMask united_mask{};  // Of this owner and the later ones.
+  };
+
+  // The hashes within which the added context can overlap an owner.
+  struct SharedHashes {
+    const IndexedContext* owner = nullptr;
+    uint32_t first_hash = 0;
+    uint32_t last_hash = 0;
+  };
+
+  // The intersection of a tile of the added context with one of an owner.
   struct Overlap {
     Rectangle area;
     const Tile* added_tile = nullptr;
-    const Tile* owner_tile = nullptr;
-    uint32_t owner_index = 0;
+    Share owner_share = 0;
   };
 
-  void set_path(const RoutedPath& path);
-  void remove_hops(size_t kept_count);
-  void add_hop(const Context& context);
-  void find_overlaps(const IndexedContext& added, std::span<const uint32_t> shared_words);
-  void add_overlaps(const IndexedContext& added, uint32_t owner_index, uint32_t first_hash,
-                    uint32_t last_hash);
-  void subtract_overlaps();
+  void subtract_overlaps(const IndexedContext& added, uint32_t owner_count);
+  void subtract_nested_overlaps(const IndexedContext& added, std::span<const SharedHashes> shared);
   // Subtracts the parts of `area` that none of the `dominant` overlaps contains.
-  void subtract_visible_area(const Rectangle& area, const Tile& tile,
-                             std::span<const Overlap> dominant);
+  void subtract_visible_area(const Rectangle& area, Share share, std::span<const Overlap> dominant);
   void add_term(const MassTerm& term);
-  void add_mass_change(uint32_t time, Mass change);
-  void find_worst_time();
+  PathCoverage find_worst_time();
+  // `changed_times` are ascending, include every time of a term, and go on beyond the last time.
+  PathCoverage find_worst_time_among(const auto& changed_times) const;
 
   const ContextIndex& index_;
-  const size_t mask_word_count_;
 
-  // These are stacks, from the egress backwards.
-  std::vector<Hop> hops_;
-  std::vector<const IndexedContext*> owners_;  // The hops that have tiles.
-  std::vector<uint64_t> united_masks_;  // For each count of owners, the union of their masks.
+  // These are stacks, from the egress backwards. Only the counts of the last suffix are in use.
+  size_t hop_count_ = 0;
+  std::vector<Suffix> suffixes_;  // By hop count.
+  std::vector<Owner> owners_;
   std::vector<MassTerm> terms_;
-  std::vector<uint32_t> hiding_gap_indexes_;
+  uint32_t term_count_ = 0;
 
   // The sum of terms_, as the difference from the preceding critical time.
   std::vector<Mass> mass_changes_;
-  std::vector<uint64_t> changed_time_bits_;  // Where mass_changes_ is not 0.
 
   std::vector<TimeInterval> routed_intervals_;
   std::vector<TimeRange> routed_times_;
-  uint32_t worst_time_ = 0;
-  Mass worst_mass_ = 0;
-
-  std::vector<uint32_t> shared_words_;
+  std::vector<uint32_t> changed_times_;
+  std::vector<SharedHashes> shared_hashes_;
   std::vector<Overlap> overlaps_;
-  std::vector<Mass> lost_masses_;  // By gap index. All are 0 between calls.
-  std::vector<PathLoss> losses_;
+};
+
+// Keeps the hops that a path shares with the end of the previous one. Not thread-safe.
+class PathEvaluator {
+ public:
+  explicit PathEvaluator(const ContextIndex& index) : index_(index), suffixes_(index) {}
+
+  PathCoverage evaluate_path(const RoutedPath& path);
+
+ private:
+  const ContextIndex& index_;
+  SuffixStack suffixes_;
+  std::vector<RouterId> previous_routers_;
 };
 
 }  // namespace flowstitch::collector

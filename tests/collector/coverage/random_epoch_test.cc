@@ -3,6 +3,7 @@
 #include <numeric>
 
 #include "collector/coverage/epoch_report.h"
+#include "collector/coverage/path_losses.h"
 #include "collector/coverage/path_selection.h"
 #include "collector/history/history_builder.h"
 #include "common/base/hash_ranges.h"
@@ -74,6 +75,7 @@ class RandomEpoch {
     std::map<std::pair<RouterId, RouterId>, std::vector<double>> pair_coverages;
     std::map<GapKey, uint64_t> lossy_path_counts;
     PathEvaluator evaluator(listed.get_index());
+    LossFinder loss_finder(listed.get_index());
     visit_selected_paths(listed, {}, [&](const RoutedPath& routed_path, double coverage) {
       const RouterPath path(routed_path.routers.begin(), routed_path.routers.end());
       SCOPED_TRACE(testing::PrintToString(path));
@@ -81,15 +83,19 @@ class RandomEpoch {
       check_path(listed.get_index(), routed_path, coverage);
       pair_coverages[{path.front(), path.back()}].push_back(coverage);
       seen_coverages.insert(coverage);
-      EXPECT_EQ(evaluator.compute_coverage(routed_path), coverage);
-      for (const PathLoss& loss : evaluator.list_losses()) {
+      const PathCoverage evaluation = evaluator.evaluate_path(routed_path);
+      EXPECT_EQ(evaluation.coverage, coverage);
+      double explained_share = coverage;
+      for (const PathLoss& loss : loss_finder.find_path_losses(routed_path, evaluation.worst_time)) {
+        explained_share += loss.share;
         const pb::Gap gap = loss.gap_index == listed.get_index().get_unassigned_gap_index()
                                 ? make_gap(kNoRouter, pb::Gap::UNASSIGNED)
                                 : report->get_recordings().gaps[loss.gap_index];
         EXPECT_TRUE(gap.router() == kNoRouter || std::ranges::count(path, gap.router()) == 1);
-        EXPECT_TRUE(loss.share > 0 && loss.share <= 1 - coverage + kShareRounding);
+        EXPECT_GT(loss.share, 0);
         ++lossy_path_counts[{gap.router(), gap.reason()}];
       }
+      EXPECT_NEAR(explained_share, 1, 1e-12);
     });
     double min_coverage = 1;
     double mean_sum = 0;
@@ -124,9 +130,9 @@ class RandomEpoch {
   // hash on any of its paths at any time.
   void check_classes() const {
     const auto report = compute_report();
-    const auto classified = compute_report({.max_enumerated_path_count = 0});
+    const auto classified = compute_report({.max_suffix_count = 0});
     const auto bounded =
-        compute_report({.max_enumerated_path_count = 0, .max_exact_class_count = 0});
+        compute_report({.max_suffix_count = 0, .max_exact_class_count = 0});
     std::map<std::pair<RouterId, RouterId>, std::vector<RouterPath>> pair_paths;
     for (const auto& [path, starts] : window_starts_) {
       pair_paths[{path.front(), path.back()}].push_back(path);
