@@ -16,20 +16,33 @@
 namespace flowstitch::collector {
 namespace {
 
-struct DecodedManifest {
+struct ValidManifest {
   ObjectId id;
-  pb::Manifest manifest;
-  bool has_measurement = false;
+  const pb::Manifest& manifest;
 };
 
 using ClaimsByContext = std::map<uint32_t, std::vector<ContextClaims>>;
+
+bool is_valid_manifest(const Timing& timing, const ObjectId& id, const pb::Manifest& manifest) {
+  try {
+    validate_manifest(timing, id, manifest);
+    return true;
+  } catch (const InputError&) {
+    return false;
+  }
+}
+
+ObjectId get_named_batch_id(ObjectId manifest_id, const pb::BatchReference& batch) {
+  manifest_id.kind = ObjectKind::kBatch;
+  manifest_id.sequence = batch.sequence();
+  return manifest_id;
+}
 
 void add_context_claims(std::span<const Claim> claims, const pb::Manifest* manifest,
                         ClaimsByContext& claims_by_context) {
   for (auto first = claims.begin(); first != claims.end();) {
     const auto last = std::ranges::upper_bound(first, claims.end(), first->hops, {}, &Claim::hops);
-    claims_by_context[first->hops].push_back(
-        {{first, last}, manifest});
+    claims_by_context[first->hops].push_back({{first, last}, manifest});
     first = last;
   }
 }
@@ -45,10 +58,10 @@ int64_t measure_union_us(const auto& periods) {
 
 // A router's processes run one after another, so their periods overlap only if its clock passed
 // the same time twice. Either process may have had the correct time.
-bool has_repeated_period(const std::vector<DecodedManifest>& manifests) {
+bool has_repeated_period(const std::vector<ValidManifest>& manifests) {
   std::vector<std::pair<int64_t, int64_t>> intervals_us;
-  for (const DecodedManifest& decoded : manifests) {
-    const auto& periods = decoded.manifest.versions();
+  for (const ValidManifest& valid : manifests) {
+    const auto& periods = valid.manifest.versions();
     if (periods.empty()) continue;
     int64_t end_us = 0;
     for (const auto& period : periods) end_us = std::max(end_us, period.end_us());
@@ -86,8 +99,9 @@ class RecordingsReader {
     recordings_.routers.resize(config.router_count);
   }
 
-  EpochRecordings read_all(const ExternalEvidence* evidence) {
-    decode_objects();
+  EpochRecordings read_all(std::span<const DecodedManifest> manifests,
+                           const ExternalEvidence* evidence) {
+    add_uploads(manifests);
     for (RouterId router = 0; router < config_.router_count; ++router) {
       if (is_unfinished(router)) recordings_.unfinished_routers.push_back(router);
     }
@@ -111,40 +125,36 @@ class RecordingsReader {
 
  private:
   // Also finds the most common hash key.
-  void decode_objects() {
-    std::map<uint32_t, size_t> key_counts;
-    for (const StoredObject& object : snapshot_.objects) {
-      const ObjectId& id = object.id;
+  void add_uploads(std::span<const DecodedManifest> manifests) {
+    for (const auto& [id, content] : snapshot_.objects) {
       if (id.kind == ObjectKind::kFence && id.sequence < config_.router_count) {
         uploads_[id.sequence].is_fenced = true;
       }
-      if (id.kind != ObjectKind::kManifest || id.source >= config_.router_count) continue;
+    }
+    std::map<uint32_t, size_t> key_counts;
+    for (const auto& [id, manifest] : manifests) {
       recordings_.routers[id.source].has_manifest = true;
-      try {
-        pb::Manifest manifest = decode_manifest(object.content.view());
-        validate_manifest(config_.timing, id, manifest);
-        const auto& outline =
-            uploads_[id.source].manifests.emplace_back(config_.timing, id, manifest);
-        if (outline.kind != ManifestKind::kRecording) continue;
-        const bool has_measurement = manifest.has_measurement();
-        manifest.clear_measurement();
-        manifests_[id.source].push_back({id, std::move(manifest), has_measurement});
-      } catch (const InputError&) {
+      if (!manifest || !is_valid_manifest(config_.timing, id, *manifest)) {
         find_or_add_gap(id.source, pb::Gap::INVALID_MANIFEST);
         continue;
       }
-      count_batches(manifests_[id.source].back().manifest);
-      const uint32_t key_id = manifests_[id.source].back().manifest.hash_key_id();
+      const auto& outline =
+          uploads_[id.source].manifests.emplace_back(config_.timing, id, *manifest);
+      if (outline.kind != ManifestKind::kRecording) continue;
+      count_batches(manifests_[id.source].emplace_back(ValidManifest{id, *manifest}));
+      const uint32_t key_id = manifest->hash_key_id();
       ++key_counts[key_id];
       if (key_counts[key_id] > key_counts[hash_key_id_]) hash_key_id_ = key_id;
     }
   }
 
-  void count_batches(const pb::Manifest& manifest) {
+  void count_batches(const ValidManifest& valid) {
     std::vector<uint32_t>& counts = recordings_.batch_counts;
-    for (const pb::BatchReference& batch : manifest.batches()) {
+    for (const pb::BatchReference& batch : valid.manifest.batches()) {
       counts.resize(std::max(counts.size(), size_t{batch.shard()} + 1));
       ++counts[batch.shard()];
+      if (batch.shard() != config_.shard) continue;
+      recordings_.local_batch_ids.push_back(get_named_batch_id(valid.id, batch));
     }
   }
 
@@ -183,25 +193,25 @@ class RecordingsReader {
     }
   }
 
-  void add_manifests(RouterId router, const std::vector<DecodedManifest>& manifests) {
+  void add_manifests(RouterId router, const std::vector<ValidManifest>& manifests) {
     int64_t idle_us = config_.timing.epoch_us;
     std::vector<std::vector<Claim>> claims;  // By manifest.
     ClaimsByContext claims_by_context;
     const bool is_repeated = has_repeated_period(manifests);
-    for (const DecodedManifest& decoded : manifests) {
-      idle_us -= measure_union_us(decoded.manifest.versions());
-      const auto exclusion = find_exclusion(decoded, is_repeated);
+    for (const ValidManifest& valid : manifests) {
+      idle_us -= measure_union_us(valid.manifest.versions());
+      const auto exclusion = find_exclusion(valid, is_repeated);
       if (exclusion) find_or_add_gap(router, *exclusion);
-      if (!decoded.has_measurement) {
+      if (!valid.manifest.has_measurement()) {
         recordings_.routers[router].omits_discards = true;
         recordings_.routers[router].has_observed_all = false;
       }
-      add_totals(router, decoded.manifest);
-      add_drops(router, decoded.manifest, pb::Gap::CAPTURE_DROP);
-      add_drops(router, decoded.manifest, pb::Gap::ADDRESS_REWRITE);
+      add_totals(router, valid.manifest);
+      add_drops(router, valid.manifest, pb::Gap::CAPTURE_DROP);
+      add_drops(router, valid.manifest, pb::Gap::ADDRESS_REWRITE);
       try {
-        add_context_claims(claims.emplace_back(decode_claims(decoded.manifest)),
-                           exclusion ? nullptr : &decoded.manifest, claims_by_context);
+        add_context_claims(claims.emplace_back(decode_claims(valid.manifest)),
+                           exclusion ? nullptr : &valid.manifest, claims_by_context);
       } catch (const InputError&) {
         find_or_add_gap(router, pb::Gap::INVALID_MANIFEST);
       }
@@ -227,22 +237,20 @@ class RecordingsReader {
     }
   }
 
-  std::optional<pb::Gap::Reason> find_exclusion(const DecodedManifest& decoded,
+  std::optional<pb::Gap::Reason> find_exclusion(const ValidManifest& valid,
                                                 bool is_repeated) const {
-    for (const pb::BatchReference& batch : decoded.manifest.batches()) {
-      ObjectId batch_id = decoded.id;
-      batch_id.kind = ObjectKind::kBatch;
-      batch_id.sequence = batch.sequence();
+    for (const pb::BatchReference& batch : valid.manifest.batches()) {
       const bool is_missing =
           batch.shard() == config_.shard
-              ? !std::ranges::binary_search(snapshot_.objects, batch_id, {}, &StoredObject::id)
+              ? !std::ranges::binary_search(snapshot_.objects, get_named_batch_id(valid.id, batch),
+                                            {}, &StoredObject::id)
               : std::ranges::binary_search(recordings_.incomplete_shards, batch.shard());
       if (is_missing) return pb::Gap::MISSING_BATCH;
     }
-    if (is_repeated || decoded.manifest.clock_error_us() > config_.timing.clock_error_us) {
+    if (is_repeated || valid.manifest.clock_error_us() > config_.timing.clock_error_us) {
       return pb::Gap::CLOCK_ERROR;
     }
-    if (decoded.manifest.hash_key_id() != hash_key_id_) return pb::Gap::HASH_KEY;
+    if (valid.manifest.hash_key_id() != hash_key_id_) return pb::Gap::HASH_KEY;
     return std::nullopt;
   }
 
@@ -275,7 +283,7 @@ class RecordingsReader {
 
   const CoverageConfig& config_;
   const EpochSnapshot& snapshot_;
-  std::vector<std::vector<DecodedManifest>> manifests_;  // By router; only the valid ones.
+  std::vector<std::vector<ValidManifest>> manifests_;  // By router; only the valid ones.
   std::vector<RouterUploads> uploads_;
   uint32_t hash_key_id_ = 0;
   std::vector<std::map<pb::Gap::Reason, pb::Gap>> router_gaps_;
@@ -318,8 +326,9 @@ bool is_delivery_gap(pb::Gap::Reason reason) {
 }
 
 EpochRecordings read_recordings(const CoverageConfig& config, const EpochSnapshot& snapshot,
+                                std::span<const DecodedManifest> manifests,
                                 const ExternalEvidence* evidence) {
-  return RecordingsReader(config, snapshot).read_all(evidence);
+  return RecordingsReader(config, snapshot).read_all(manifests, evidence);
 }
 
 }  // namespace flowstitch::collector

@@ -9,12 +9,12 @@
 #include "collector/coverage/context_recording.h"
 #include "collector/coverage/coverage.pb.h"
 #include "collector/coverage/external_evidence.h"
-#include "common/protocol/object_store.h"
+#include "collector/measurement/measured_manifest.h"
 
 namespace flowstitch::collector {
 
 struct ContextKey {
-  uint32_t hops = 0;  // A result of pack_hops.
+  uint32_t hops = 0;             // A result of pack_hops.
   uint32_t recording_index = 0;  // Into RouterRecording::recordings.
 };
 
@@ -27,8 +27,8 @@ struct RouterRecording {
   std::vector<uint32_t> observed_hops;  // Results of pack_hops.
   uint64_t record_count = 0;
   uint32_t record_budget = 0;
-  double retained_share = 1;        // The least of its manifests.
-  std::vector<size_t> gap_indexes;  // Into EpochRecordings::gaps.
+  double retained_share = 1;                 // The least of its manifests.
+  std::vector<size_t> gap_indexes;           // Into EpochRecordings::gaps.
   std::vector<ContextKey> context_keys;      // Ascending.
   std::vector<ContextRecording> recordings;  // Distinct.
 };
@@ -36,6 +36,7 @@ struct RouterRecording {
 struct EpochRecordings {
   std::vector<RouterRecording> routers;  // Indexed by RouterId.
   std::vector<pb::Gap> gaps;  // One per router and reason, without path_count and expected_loss.
+  std::vector<ObjectId> local_batch_ids;  // The batches of this shard that the manifests name.
   // As in CoverageSummary.
   std::vector<uint32_t> batch_counts;
   std::vector<uint32_t> unfinished_routers;
@@ -78,8 +79,10 @@ pb::Gap make_gap(RouterId router, pb::Gap::Reason reason);
 bool is_delivery_gap(pb::Gap::Reason reason);
 
 // A manifest yields holdings only if it is valid, no shard lacks its batches, its clock was within
-// the bound and it names the epoch's most common hash key. `evidence` may be null.
+// the bound and it names the epoch's most common hash key. `manifests` are those of `snapshot`, and
+// `evidence` may be null.
 EpochRecordings read_recordings(const CoverageConfig& config, const EpochSnapshot& snapshot,
+                                std::span<const DecodedManifest> manifests,
                                 const ExternalEvidence* evidence = nullptr);
 
 }  // namespace flowstitch::collector

@@ -5,10 +5,8 @@
 #include <algorithm>
 #include <array>
 #include <cmath>
-#include <set>
 
 #include "collector/history/unlisted_traffic.h"
-#include "collector/measurement/measured_manifest.h"
 #include "common/base/error.h"
 #include "common/base/invariant.h"
 #include "common/base/parallel.h"
@@ -37,14 +35,6 @@ std::vector<bool> list_edge_flags(const CoverageConfig& config, Epoch epoch) {
   return is_edge;
 }
 
-std::set<RouterId> find_routers_without_batches(const EpochRecordings& recordings) {
-  std::set<RouterId> routers;
-  for (const pb::Gap& gap : recordings.gaps) {
-    if (gap.reason() == pb::Gap::MISSING_BATCH) routers.insert(gap.router());
-  }
-  return routers;
-}
-
 void add_router_totals(const EpochRecordings& recordings, pb::CoverageSummary& summary) {
   for (const RouterRecording& router : recordings.routers) {
     summary.set_router_count(summary.router_count() + (router.is_active ? 1 : 0));
@@ -56,14 +46,6 @@ void add_router_totals(const EpochRecordings& recordings, pb::CoverageSummary& s
   }
 }
 
-PairWeights weigh_pairs(const AuditSample& sample, size_t router_count) {
-  PairWeights weights(router_count);
-  for (const AuditFlow& flow : sample.get_flows()) {
-    if (!flow.is_from_router) weights[flow.egress].push_back({flow.ingress, flow.pair_weight});
-  }
-  return weights;
-}
-
 // The gaps of `summary` must be those of the recordings, and then UNASSIGNED.
 void add_path_totals(const ListedPaths& paths, pb::CoverageSummary& summary) {
   const PathTotals& totals = paths.get_totals();
@@ -72,9 +54,11 @@ void add_path_totals(const ListedPaths& paths, pb::CoverageSummary& summary) {
   summary.set_full_path_count(limit_path_count(totals.full_path_count));
   const double divisor = totals.weight_sum > 0 ? totals.weight_sum : 1;
   summary.set_expected_coverage(totals.coverage_sum / divisor);
+  const double lossy_path_count = totals.path_count - totals.full_path_count;
   for (int index = 0; index < summary.gaps_size(); ++index) {
     pb::Gap& gap = *summary.mutable_gaps(index);
-    gap.set_path_count(limit_path_count(std::min(std::round(totals.lossy_path_counts[index]), totals.path_count - totals.full_path_count)));
+    gap.set_path_count(
+        limit_path_count(std::min(std::round(totals.lossy_path_counts[index]), lossy_path_count)));
     gap.set_expected_loss(totals.loss_sums[index] / divisor);
   }
 }
@@ -128,11 +112,14 @@ uint64_t compute_report_revision(const pb::CoverageSummary& summary,
   return revision;
 }
 
-void add_completeness_inputs(const EpochRecordings& recordings, const EpochSnapshot& snapshot,
+void add_completeness_inputs(const ManifestAnalysis& analysis, const EpochSnapshot& snapshot,
                              pb::CoverageSummary& summary) {
   const auto copy_list = [](const std::vector<uint32_t>& source, auto* destination) {
     destination->Assign(source.begin(), source.end());
   };
+  const EpochRecordings& recordings = analysis.recordings;
+  copy_list(analysis.silent_routers, summary.mutable_silent_routers());
+  copy_list(analysis.local_flow_counts, summary.mutable_local_flow_counts());
   copy_list(recordings.batch_counts, summary.mutable_batch_counts());
   copy_list(recordings.unfinished_routers, summary.mutable_unfinished_routers());
   copy_list(recordings.stopped_routers, summary.mutable_stopped_routers());
@@ -151,17 +138,28 @@ bool describes_snapshot(const pb::CoverageSummary& summary, const EpochSnapshot&
 }
 
 EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
-                         const EpochHistoryPointer& history, const ExternalEvidence* evidence)
-    : timing_(config.timing),
-      thread_count_(config.thread_count),
-      recordings_(read_recordings(config, snapshot, evidence)) {
+                         const EpochHistoryPointer& history, const ExternalEvidence* evidence,
+                         const EpochReport* previous) {
+  const bool keeps_analysis =
+      previous != nullptr && previous->has_same_manifests(snapshot) &&
+      (evidence == nullptr || evidence->matches_summary(previous->summary_));
+  analysis_ = keeps_analysis ? previous->analysis_
+                             : std::make_shared<ManifestAnalysis>(config, snapshot, evidence);
+  const EpochRecordings& recordings = analysis_->recordings;
+  EpochRoutes routes(config.timing, snapshot.epoch, history, list_active_flags(recordings),
+                     list_edge_flags(config, snapshot.epoch));
+  paths_ = keeps_analysis && routes.has_same_paths(previous->paths_->get_routes())
+               ? previous->paths_
+               : std::make_shared<ListedPaths>(config, snapshot.epoch, recordings,
+                                               std::move(routes), analysis_->pair_weights);
+
   summary_.set_format_version(kCoverageSummaryFormatVersion);
   summary_.set_epoch(snapshot.epoch);
   summary_.set_snapshot_digest(snapshot.digest);
   summary_.set_config_digest(config.compute_digest(snapshot.epoch));
-  add_completeness_inputs(recordings_, snapshot, summary_);
+  add_completeness_inputs(*analysis_, snapshot, summary_);
   const bool has_earlier_release =
-      std::ranges::any_of(recordings_.routers, &RouterRecording::omits_discards);
+      std::ranges::any_of(recordings.routers, &RouterRecording::omits_discards);
   // Merge needs the routing history for the batches of an earlier release.
   const bool awaits_history =
       has_earlier_release &&
@@ -170,29 +168,21 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
       });
   // A fenced router uploads the records that no fence refuses, and then a manifest.
   const auto awaits_records = [&](const pb::Gap& gap) {
-    return gap.reason() == pb::Gap::FENCED ? !recordings_.routers[gap.router()].has_manifest
+    return gap.reason() == pb::Gap::FENCED ? !recordings.routers[gap.router()].has_manifest
                                            : is_delivery_gap(gap.reason());
   };
-  summary_.set_is_final(std::ranges::none_of(recordings_.gaps, awaits_records) && !awaits_history);
+  summary_.set_is_final(std::ranges::none_of(recordings.gaps, awaits_records) && !awaits_history);
   summary_.set_incomplete_history_reason(history->incomplete_reason);
   summary_.set_has_misdated_records(std::ranges::any_of(
       snapshot.objects,
       [](const StoredObject& object) { return object.id.kind == ObjectKind::kMisdatedList; }));
-  add_router_totals(recordings_, summary_);
-  summary_.mutable_gaps()->Assign(recordings_.gaps.begin(), recordings_.gaps.end());
+  add_router_totals(recordings, summary_);
+  summary_.mutable_gaps()->Assign(recordings.gaps.begin(), recordings.gaps.end());
   *summary_.add_gaps() = make_gap(kNoRouter, pb::Gap::UNASSIGNED);
-
-  const AuditSample sample(timing_, snapshot, config.router_count,
-                           find_routers_without_batches(recordings_));
-  paths_.emplace(config, snapshot.epoch, recordings_,
-                 EpochRoutes(timing_, snapshot.epoch, history, list_active_flags(recordings_),
-                             list_edge_flags(config, snapshot.epoch)),
-                 weigh_pairs(sample, config.router_count));
   add_path_totals(*paths_, summary_);
-  add_measurements(snapshot, sample, *history, evidence);
-  const NetworkBound bound = compute_network_bound(get_walk_inputs());
-  summary_.set_unlisted_path_coverage(bound.coverage);
-  add_network_gaps(bound, summary_);
+  add_measurements(*history);
+  summary_.set_unlisted_path_coverage(analysis_->network_bound.coverage);
+  add_network_gaps(analysis_->network_bound, summary_);
   if (has_earlier_release) *summary_.add_gaps() = make_gap(kNoRouter, pb::Gap::DISCARD);
   summary_.set_revision(compute_report_revision(summary_, snapshot));
   const double min_coverage = get_min_coverage(summary_);
@@ -203,32 +193,25 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
 
 const PairMatrix& EpochReport::get_pair_bounds() const {
   std::call_once(pair_bounds_flag_, [&] {
-    pair_bounds_ = compute_pair_bounds(get_walk_inputs(), get_edge_routers());
+    pair_bounds_ = compute_pair_bounds(analysis_->get_walk_inputs(), get_edge_routers());
   });
   return pair_bounds_;
 }
 
-void EpochReport::add_measurements(const EpochSnapshot& snapshot, const AuditSample& sample,
-                                   const EpochHistory& history, const ExternalEvidence* evidence) {
-  const std::vector<RouterCounters> counters =
-      read_router_counters(timing_, snapshot, recordings_.routers.size());
-  link_losses_ = find_link_losses(sample, counters);
-  if (auto traffic = find_unlisted_traffic(history, counters, {thread_count_})) {
+void EpochReport::add_measurements(const EpochHistory& history) {
+  const std::vector<RouterCounters>& counters = analysis_->counters;
+  if (auto traffic = find_unlisted_traffic(history, counters, {analysis_->thread_count})) {
     summary_.set_incomplete_history_reason(describe_contradiction(history, *traffic));
     *summary_.mutable_unlisted_traffic() = std::move(*traffic);
   }
   double observed_share = 1;
-  const std::vector<bool> is_active = list_active_flags(recordings_);
+  const std::vector<bool> is_active = list_active_flags(analysis_->recordings);
   for (const RoutingStatePointer& state : history.states) {
     observed_share = std::min(observed_share,
                               compute_observed_link_share(counters, is_active, state->get_links()));
   }
   summary_.set_has_unobserved_link(observed_share < kMinObservedLinkShare);
-  std::map<RouterId, double> local_flow_counts;
-  if (evidence != nullptr && !sample.get_flows().empty()) {
-    local_flow_counts = add_silent_routers(counters, *evidence);
-  }
-  if (const auto estimate = estimate_flow_coverage(timing_, sample, counters, local_flow_counts)) {
+  if (const auto& estimate = analysis_->flow_coverage) {
     pb::FlowCoverage& message = *summary_.mutable_flow_coverage();
     message.set_sampled_flow_count(estimate->sampled_flow_count);
     message.set_flow_count(estimate->flow_count);
@@ -242,27 +225,6 @@ void EpochReport::add_measurements(const EpochSnapshot& snapshot, const AuditSam
     message.set_preceding_byte_count(bytes->preceding_byte_count);
     message.set_following_byte_count(bytes->following_byte_count);
   }
-}
-
-// Returns their earlier local flow counts.
-std::map<RouterId, double> EpochReport::add_silent_routers(std::span<const RouterCounters> counters,
-                                                           const ExternalEvidence& evidence) {
-  std::vector<uint32_t> routers;
-  for (RouterId router = 0; router < counters.size(); ++router) {
-    if (recordings_.routers[router].is_active &&
-        is_mostly_uncounted(timing_, counters[router].counted_us)) {
-      routers.push_back(router);
-    }
-  }
-  const std::vector<uint32_t> flow_counts =
-      evidence.find_local_flow_counts(summary_.epoch(), routers);
-  summary_.mutable_silent_routers()->Assign(routers.begin(), routers.end());
-  summary_.mutable_local_flow_counts()->Assign(flow_counts.begin(), flow_counts.end());
-  std::map<RouterId, double> local_flow_counts;
-  for (size_t index = 0; index < routers.size(); ++index) {
-    local_flow_counts[routers[index]] = flow_counts[index];
-  }
-  return local_flow_counts;
 }
 
 }  // namespace flowstitch::collector

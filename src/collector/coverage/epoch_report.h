@@ -1,15 +1,11 @@
 #pragma once
 
-#include <functional>
-#include <map>
 #include <memory>
 #include <mutex>
-#include <optional>
 #include <vector>
 
-#include "collector/coverage/epoch_recordings.h"
+#include "collector/coverage/manifest_analysis.h"
 #include "collector/coverage/path_selection.h"
-#include "collector/coverage/walk_bounds.h"
 
 namespace flowstitch::collector {
 
@@ -27,12 +23,20 @@ inline double get_min_coverage(const pb::CoverageSummary& summary) {
 // The coverage of every path of one epoch. Immutable and thread-safe.
 class EpochReport {
  public:
+  // Takes from `previous`, which may be null, the parts whose inputs have not changed. It must have
+  // the same `config`.
   EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
-              const EpochHistoryPointer& history, const ExternalEvidence* evidence = nullptr);
+              const EpochHistoryPointer& history, const ExternalEvidence* evidence = nullptr,
+              const EpochReport* previous = nullptr);
+
+  // Otherwise a report of `snapshot` can take nothing from this one.
+  bool has_same_manifests(const EpochSnapshot& snapshot) const {
+    return analysis_->describes_snapshot(snapshot);
+  }
 
   // It has no merged_byte_count, which SummaryService adds.
   const pb::CoverageSummary& get_summary() const { return summary_; }
-  const EpochRecordings& get_recordings() const { return recordings_; }
+  const EpochRecordings& get_recordings() const { return analysis_->recordings; }
   const ListedPaths& get_paths() const { return *paths_; }
   const std::vector<RouterId>& get_edge_routers() const {
     return paths_->get_routes().get_edge_routers();
@@ -47,19 +51,10 @@ class EpochReport {
   }
 
  private:
-  void add_measurements(const EpochSnapshot& snapshot, const AuditSample& sample,
-                        const EpochHistory& history, const ExternalEvidence* evidence);
-  std::map<RouterId, double> add_silent_routers(std::span<const RouterCounters> counters,
-                                                const ExternalEvidence& evidence);
-  WalkInputs get_walk_inputs() const {
-    return {timing_, summary_.epoch(), recordings_, link_losses_, thread_count_};
-  }
+  void add_measurements(const EpochHistory& history);
 
-  Timing timing_;
-  size_t thread_count_;
-  EpochRecordings recordings_;
-  std::vector<LinkLoss> link_losses_;
-  std::optional<ListedPaths> paths_;
+  std::shared_ptr<const ManifestAnalysis> analysis_;
+  std::shared_ptr<const ListedPaths> paths_;  // Refers to analysis_.
   pb::CoverageSummary summary_;
   mutable std::once_flag pair_bounds_flag_;
   mutable PairMatrix pair_bounds_;

@@ -125,7 +125,8 @@ class ListedPaths::EgressEvaluator {
     if (lossy_paths_.empty()) return;
     double total_loss = 0;
     for (const Pair& pair : pairs_) {
-      if (pair.path_count > 0) total_loss += pair.weight * (1 - pair.coverage_sum / pair.path_count);
+      if (pair.path_count > 0)
+        total_loss += pair.weight * (1 - pair.coverage_sum / pair.path_count);
     }
     const auto path_count = static_cast<double>(lossy_paths_.size());
     const double sampled_share =
@@ -153,7 +154,8 @@ class ListedPaths::EgressEvaluator {
       }
     }
     const double scale = sampled_share >= 1 || sampled_loss == 0 ? 1 : total_loss / sampled_loss;
-    for (const auto& [gap_index, loss] : weighted_losses_) totals.loss_sums[gap_index] += scale * loss;
+    for (const auto& [gap_index, loss] : weighted_losses_)
+      totals.loss_sums[gap_index] += scale * loss;
   }
 
   const EpochRoutes& routes_;
@@ -166,7 +168,7 @@ class ListedPaths::EgressEvaluator {
   LossFinder loss_finder_{index_};
 
   // Of the current egress router.
-  std::vector<Pair> pairs_;              // Indexed by ingress.
+  std::vector<Pair> pairs_;  // Indexed by ingress.
   std::vector<EvaluatedPath> lossy_paths_;
   size_t lossy_tile_count_ = 0;  // Each path counts as one more tile.
   std::vector<PathLoss> weighted_losses_;

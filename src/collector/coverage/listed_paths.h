@@ -11,7 +11,7 @@ namespace flowstitch::collector {
 
 struct IngressWeight {
   RouterId ingress = 0;
-  double flow_count = 0;
+  float flow_count = 0;  // A power of 2, or 0.
 };
 
 // The sampled flows, by egress router.

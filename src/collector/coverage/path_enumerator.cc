@@ -43,6 +43,13 @@ std::vector<int64_t> EpochRoutes::list_start_times_us() const {
   return times_us;
 }
 
+bool EpochRoutes::has_same_paths(const EpochRoutes& other) const {
+  return is_active_ == other.is_active_ && is_edge_ == other.is_edge_ &&
+         std::ranges::equal(history_->states, other.history_->states, {}, &RoutingState::get_links,
+                            &RoutingState::get_links) &&
+         state_intervals_ == other.state_intervals_;
+}
+
 PathEnumerator::PathEnumerator(const EpochRoutes& routes)
     : routes_(routes),
       word_count_(count_words(routes.state_intervals_.size())),

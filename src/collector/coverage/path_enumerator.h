@@ -52,6 +52,8 @@ class EpochRoutes {
   const std::vector<RouterId>& get_edge_routers() const { return edge_routers_; }
   // Includes the first time of every interval of every path.
   std::vector<int64_t> list_start_times_us() const;
+  // True only if both list equal paths in the same order, with equal intervals.
+  bool has_same_paths(const EpochRoutes& other) const;
 
  private:
   friend class PathEnumerator;

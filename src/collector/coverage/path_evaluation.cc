@@ -71,7 +71,8 @@ void SuffixStack::push_hop(size_t kept_count, const IndexedContext* added, bool 
     shared_hashes_.emplace_back();
   }
   const Suffix& shorter = suffixes_[kept_count];
-  for (const auto& [times, mass] : std::span(terms_).first(term_count_).subspan(shorter.term_count)) {
+  for (const auto& [times, mass] :
+       std::span(terms_).first(term_count_).subspan(shorter.term_count)) {
     mass_changes_[times.begin] -= mass;
     mass_changes_[times.end] += mass;
   }
@@ -96,7 +97,8 @@ void SuffixStack::push_hop(size_t kept_count, const IndexedContext* added, bool 
   // The copy tells the compiler that the arrays do not overlap.
   SliceMask united_mask = later_mask;
 #pragma GCC unroll 16
-  for (size_t word = 0; word < united_mask.size(); ++word) united_mask[word] |= added->slice_mask[word];
+  for (size_t word = 0; word < united_mask.size(); ++word)
+    united_mask[word] |= added->slice_mask[word];
   owner.united_mask = united_mask;
 }
 
@@ -137,16 +139,17 @@ void SuffixStack::subtract_overlaps(const IndexedContext& added, uint32_t owner_
   const std::span shared = std::span(shared_hashes_).first(shared_count);
   if (nested_bits != 0) return subtract_nested_overlaps(added, shared);
   for (const auto& [owner, first_hash, last_hash] : shared) {
-    visit_overlaps(added.held_tiles, owner->held_tiles, first_hash, last_hash,
-                   [&](const Rectangle& area, const Tile& left, const Tile& right) {
-                     add_term({area.times, -(area.get_width() * std::min(left.share, right.share))});
-                   });
+    visit_overlaps(
+        added.held_tiles, owner->held_tiles, first_hash, last_hash,
+        [&](const Rectangle& area, const Tile& left, const Tile& right) {
+          add_term({area.times, -(area.get_width() * std::min(left.share, right.share))});
+        });
   }
 }
 
 // For owners that may overlap each other within `added`.
 void SuffixStack::subtract_nested_overlaps(const IndexedContext& added,
-                                             std::span<const SharedHashes> shared) {
+                                           std::span<const SharedHashes> shared) {
   overlaps_.clear();
   for (const auto& [owner, first_hash, last_hash] : shared) {
     visit_overlaps(added.held_tiles, owner->held_tiles, first_hash, last_hash,
@@ -166,7 +169,7 @@ void SuffixStack::subtract_nested_overlaps(const IndexedContext& added,
 }
 
 void SuffixStack::subtract_visible_area(const Rectangle& area, Share share,
-                                          std::span<const Overlap> dominant) {
+                                        std::span<const Overlap> dominant) {
   for (size_t index = 0; index < dominant.size(); ++index) {
     const Rectangle hidden = area.intersect(dominant[index].area);
     if (hidden.is_empty()) continue;
@@ -191,7 +194,8 @@ void SuffixStack::subtract_visible_area(const Rectangle& area, Share share,
 }
 
 inline void SuffixStack::add_term(const MassTerm& term) {
-  if (term_count_ == terms_.size()) [[unlikely]] terms_.resize(2 * terms_.size() + 1);
+  if (term_count_ == terms_.size()) [[unlikely]]
+    terms_.resize(2 * terms_.size() + 1);
   terms_[term_count_++] = term;
   mass_changes_[term.times.begin] += term.mass;
   mass_changes_[term.times.end] -= term.mass;
@@ -234,11 +238,11 @@ PathCoverage SuffixStack::find_worst_time_among(const auto& changed_times) const
 
 PathCoverage PathEvaluator::evaluate_path(const RoutedPath& path) {
   const size_t hop_count = path.routers.size();
-  const auto common_count = static_cast<size_t>(
-      std::mismatch(path.routers.rbegin(), path.routers.rend(), previous_routers_.rbegin(),
-                    previous_routers_.rend())
-          .first -
-      path.routers.rbegin());
+  const auto common_count =
+      static_cast<size_t>(std::mismatch(path.routers.rbegin(), path.routers.rend(),
+                                        previous_routers_.rbegin(), previous_routers_.rend())
+                              .first -
+                          path.routers.rbegin());
   // The first common router may have another previous hop.
   for (size_t count = std::max<size_t>(common_count, 1) - 1; count < hop_count; ++count) {
     suffixes_.push_hop(count, index_.find_context(path.get_context(hop_count - 1 - count)),

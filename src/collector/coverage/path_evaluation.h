@@ -22,8 +22,8 @@ class SuffixStack {
   // be put before an ingress.
   void push_hop(size_t kept_count, const IndexedContext* added, bool is_ingress);
 
-  // At each instant, a hash has the greatest retained share among the hops. The coverage is the mean
-  // over all hashes at the worst instant within `intervals`.
+  // At each instant, a hash has the greatest retained share among the hops. The coverage is the
+  // mean over all hashes at the worst instant within `intervals`.
   PathCoverage evaluate_hops(std::span<const TimeInterval> intervals);
 
   // Of all hops.

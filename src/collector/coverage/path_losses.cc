@@ -11,7 +11,8 @@ std::span<const PathLoss> LossFinder::find_path_losses(const RoutedPath& path, u
   hiding_gap_indexes_.clear();
   for (size_t hop_index = path.routers.size(); hop_index-- > 0;) {
     const Context context = path.get_context(hop_index);
-    if (const IndexedContext* indexed = index_.find_context(context)) add_tiles(indexed->tiles, time);
+    if (const IndexedContext* indexed = index_.find_context(context))
+      add_tiles(indexed->tiles, time);
     for (const uint32_t gap_index : index_.get_hiding_gap_indexes(context.router)) {
       hiding_gap_indexes_.push_back(gap_index);
     }
@@ -42,7 +43,8 @@ std::span<const PathLoss> LossFinder::charge_hashes(std::span<const uint32_t> hi
     for (; next_key != sort_keys_.end() && *next_key >> 32 == hash; ++next_key) {
       open_indexes_.push_back(static_cast<uint32_t>(*next_key));
     }
-    std::erase_if(open_indexes_, [&](uint32_t index) { return tiles_[index]->area.last_hash < hash; });
+    std::erase_if(open_indexes_,
+                  [&](uint32_t index) { return tiles_[index]->area.last_hash < hash; });
     end = next_key == sort_keys_.end() ? kHashSpaceSize : *next_key >> 32;
     if (open_indexes_.empty()) {
       unexplained_count += end - hash;

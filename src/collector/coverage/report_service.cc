@@ -119,27 +119,28 @@ EpochReportPointer ReportService::publish_report(EpochSnapshotPointer snapshot) 
     // Either a concurrent request read the store later and reached this point first, or objects
     // have been lost. Another read tells which.
     if (!snapshot->objects.empty() && snapshot->objects.size() < cached->object_count) {
-      if (SnapshotScope::get_snapshot()) return compute_report(snapshot);
+      if (SnapshotScope::get_snapshot()) return compute_report(snapshot, cached->report);
       snapshot = read_epoch(snapshot->epoch);
       if (is_current(cached->report->get_summary(), snapshot)) return cached->report;
     }
   }
   snapshot =
       wait_for_inputs(snapshot, std::min(cached->next_revision_us - get_time_us_(), kMaxIdleUs));
-  cached->report.reset();
   const int64_t start_us = get_time_us_();
-  cached->report = compute_report(snapshot);
+  cached->report = compute_report(snapshot, std::move(cached->report));
   cached->object_count = snapshot->objects.size();
   const int64_t compute_us = std::max<int64_t>(get_time_us_() - start_us, 0);
   cached->next_revision_us = start_us + (1 + kIdleTimePerComputeTime) * compute_us;
   return cached->report;
 }
 
-EpochReportPointer ReportService::compute_report(const EpochSnapshotPointer& snapshot) {
+EpochReportPointer ReportService::compute_report(const EpochSnapshotPointer& snapshot,
+                                                 EpochReportPointer previous) {
+  if (previous && !previous->has_same_manifests(*snapshot)) previous.reset();  // Frees its memory.
   const EpochSnapshotPointer inputs = add_earlier_history(store_, snapshot);
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
-  auto report = std::make_shared<EpochReport>(config_, *inputs,
-                                              history_builder_.build_history(*inputs), &evidence_);
+  auto report = std::make_shared<EpochReport>(
+      config_, *inputs, history_builder_.build_history(*inputs), &evidence_, previous.get());
   if (handle_report_) {
     handle_report_(snapshot->epoch,
                    std::ranges::count(report->get_summary().gaps(), pb::Gap::NO_MANIFEST,

@@ -60,7 +60,8 @@ class ReportService {
 
   int64_t find_publication_time_us(const EpochSnapshot& snapshot) const;
   EpochSnapshotPointer wait_for_inputs(EpochSnapshotPointer snapshot, int64_t idle_us);
-  EpochReportPointer compute_report(const EpochSnapshotPointer& snapshot);
+  EpochReportPointer compute_report(const EpochSnapshotPointer& snapshot,
+                                    EpochReportPointer previous);
   std::shared_ptr<CachedReport> get_cached_report(Epoch epoch);
 
   const CoverageConfig config_;

@@ -40,14 +40,14 @@ void SuffixTree::add_suffixes(PathEnumerator& paths, const Suffix& suffix) {
   if (suffixes_.size() > max_suffix_count_) return;
   const auto index = static_cast<uint32_t>(suffixes_.size());
   suffixes_.emplace_back(suffix).is_path = paths.is_edge(suffix.router);
-  paths.visit_previous_hops(suffix.router, *suffix.states,
-                            [&](RouterId previous, const StateGroup& states) {
-                              add_suffixes(paths, {.router = previous,
-                                                   .next = suffix.router,
-                                                   .hop_count = static_cast<uint16_t>(suffix.hop_count + 1),
-                                                   .parent_index = index,
-                                                   .states = &states});
-                            });
+  paths.visit_previous_hops(
+      suffix.router, *suffix.states, [&](RouterId previous, const StateGroup& states) {
+        add_suffixes(paths, {.router = previous,
+                             .next = suffix.router,
+                             .hop_count = static_cast<uint16_t>(suffix.hop_count + 1),
+                             .parent_index = index,
+                             .states = &states});
+      });
 }
 
 void SuffixTree::find_contexts() {

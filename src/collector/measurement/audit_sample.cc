@@ -5,9 +5,10 @@
 #include <bit>
 #include <cmath>
 #include <functional>
+#include <numeric>
 #include <tuple>
+#include <utility>
 
-#include "collector/measurement/measured_manifest.h"
 #include "common/protocol/fence.h"
 
 namespace flowstitch::collector {
@@ -26,13 +27,20 @@ struct Observation {
   bool is_interior = false;
 };
 
+struct RecordEntry {
+  uint64_t fingerprint = 0;
+};
+
 struct PathEnd {
   RouterId router = kNoRouter;
   double weight = 0;  // The inverse of the probability that the lists show this end, or 0.
 };
 
 using Observations = std::span<const Observation>;  // Those of one flow.
-using RouterManifests = std::vector<std::pair<RouterId, pb::Manifest>>;
+using RouterManifests = std::vector<std::pair<RouterId, const pb::Manifest*>>;
+
+// The inverse of the share of the flows that reach `level`, which is below 64.
+double get_level_weight(uint8_t level) { return static_cast<double>(uint64_t{1} << level); }
 
 // Such a manifest carries only port readings, and names no hash key.
 bool has_no_duration(const pb::Manifest& manifest) {
@@ -40,16 +48,15 @@ bool has_no_duration(const pb::Manifest& manifest) {
 }
 
 // Routers with different hash keys sample different flows, so only the most common key counts.
-RouterManifests read_sampled_manifests(const Timing& timing, const EpochSnapshot& snapshot,
-                                       size_t router_count) {
+RouterManifests select_sampled_manifests(const Timing& timing,
+                                         std::span<const DecodedManifest> all_manifests) {
   std::map<uint32_t, RouterManifests> manifests_by_key;
   RouterManifests empty_manifests;
-  for (const StoredObject& object : snapshot.objects) {
-    if (auto manifest = parse_measured_manifest(timing, object, router_count)) {
-      RouterManifests& manifests =
-          has_no_duration(*manifest) ? empty_manifests : manifests_by_key[manifest->hash_key_id()];
-      manifests.emplace_back(object.id.source, std::move(*manifest));
-    }
+  for (const auto& [id, manifest] : all_manifests) {
+    if (!manifest || !has_valid_measurement(timing, id.epoch, *manifest)) continue;
+    RouterManifests& manifests =
+        has_no_duration(*manifest) ? empty_manifests : manifests_by_key[manifest->hash_key_id()];
+    manifests.emplace_back(id.source, &*manifest);
   }
   if (manifests_by_key.empty()) return {};
   const auto get_count = [](const auto& entry) { return entry.second.size(); };
@@ -57,6 +64,49 @@ RouterManifests read_sampled_manifests(const Timing& timing, const EpochSnapshot
       std::move(std::ranges::max_element(manifests_by_key, {}, get_count)->second);
   manifests.insert(manifests.end(), empty_manifests.begin(), empty_manifests.end());
   return manifests;
+}
+
+// A counting sort by the `bit_count` bits of the fingerprint that follow its first `skipped_bits`.
+// `visit_entries(add_entry)` is called twice. Returns the end of each part in `sorted`.
+template <typename Entry>
+std::vector<size_t> partition_entries(int skipped_bits, int bit_count, const auto& visit_entries,
+                                      std::vector<Entry>& sorted) {
+  const auto get_part = [&](const Entry& entry) {
+    return entry.fingerprint << skipped_bits >> 1 >> (63 - bit_count);
+  };
+  std::vector<size_t> offsets(size_t{1} << bit_count);
+  visit_entries([&](const Entry& entry) { ++offsets[get_part(entry)]; });
+  sorted.resize(std::reduce(offsets.begin(), offsets.end()));
+  std::exclusive_scan(offsets.begin(), offsets.end(), offsets.begin(), size_t{0});
+  visit_entries([&](const Entry& entry) { sorted[offsets[get_part(entry)]++] = entry; });
+  return offsets;
+}
+
+// A stable sort by fingerprint. Fingerprints are uniform, so two counting sorts leave little to
+// compare, and the second one stays within the CPU's cache.
+template <typename Entry>
+std::vector<Entry> sort_by_fingerprint(const auto& visit_entries) {
+  constexpr int kFirstBitCount = 9;
+  std::vector<Entry> entries;
+  std::vector<Entry> part;
+  auto part_begin = size_t{0};
+  for (const size_t part_end : partition_entries(0, kFirstBitCount, visit_entries, entries)) {
+    const std::span unsorted = std::span(entries).first(part_end).subspan(part_begin);
+    const auto visit_part = [&](const auto& add_entry) {
+      std::ranges::for_each(unsorted, add_entry);
+    };
+    size_t begin = 0;
+    for (const size_t end :
+         partition_entries(kFirstBitCount, std::bit_width(unsorted.size()), visit_part, part)) {
+      const std::span run = std::span(part).first(end).subspan(std::exchange(begin, end));
+      if (!std::ranges::is_sorted(run, {}, &Entry::fingerprint)) {
+        std::ranges::stable_sort(run, {}, &Entry::fingerprint);
+      }
+    }
+    std::ranges::copy(part, unsorted.begin());
+    part_begin = part_end;
+  }
+  return entries;
 }
 
 // A flow that re-enters has a lower TTL the second time. A router may see a packet that it discards
@@ -80,71 +130,85 @@ const Observation& find_last_hop(Observations observations) {
 
 class AuditSample::Builder {
  public:
-  Builder(AuditSample& sample, const EpochSnapshot& snapshot, size_t router_count)
+  Builder(AuditSample& sample, std::span<const DecodedManifest> manifests, size_t router_count)
       : sample_(sample),
         min_levels_(router_count),
         is_complete_(router_count),
         unread_manifest_counts_(router_count),
         has_counter_manifest_(router_count) {
-    for (const auto& [id, content] : snapshot.objects) {
-      if (id.kind == ObjectKind::kManifest && id.source < router_count) {
-        ++unread_manifest_counts_[id.source];
-        if (id.sequence != 0) has_counter_manifest_[id.source] = true;
-      }
+    for (const auto& [id, manifest] : manifests) {
+      ++unread_manifest_counts_[id.source];
+      if (id.sequence != 0) has_counter_manifest_[id.source] = true;
     }
   }
 
-  void add_manifests(const Timing& timing, const RouterManifests& manifests) {
+  void add_manifests(const Timing& timing, const RouterManifests& manifests,
+                     const std::set<RouterId>& routers_without_batches) {
     for (const auto& [router, manifest] : manifests) {
-      const uint8_t level = manifest.measurement().audit_list().initial_level();
+      const uint8_t level = manifest->measurement().audit_list().initial_level();
       common_level_ = std::max(common_level_, level);
     }
-    std::vector<Observation> observations;
     for (const auto& [router, manifest] : manifests) {
-      if (!has_no_duration(manifest)) {
-        is_complete_[router] = is_measurement_complete(timing, manifest);
+      if (!has_no_duration(*manifest)) {
+        is_complete_[router] = is_measurement_complete(timing, *manifest);
       }
       --unread_manifest_counts_[router];
-      read_list(router, manifest.measurement(), observations);
+      const pb::Measurement& measurement = manifest->measurement();
+      min_levels_[router] = std::max(min_levels_[router], get_min_level(measurement.audit_list()));
+      for (const auto& port : measurement.ports()) sample_.port_names_.push_back(port.name());
     }
     sample_.is_router_complete_ = is_complete_;
-    std::ranges::sort(record_fingerprints_);
-    std::ranges::stable_sort(observations, {}, &Observation::fingerprint);
-    for (auto begin = observations.begin(); begin != observations.end();) {
-      const auto end = std::ranges::upper_bound(begin, observations.end(), begin->fingerprint, {},
-                                                &Observation::fingerprint);
-      add_flow({begin, end});
-      begin = end;
+    has_unlisted_records_ = std::ranges::count(has_counter_manifest_, true) > 0 ||
+                            std::ranges::any_of(unread_manifest_counts_, std::identity());
+    const auto records = sort_by_fingerprint<RecordEntry>([&](const auto& add_entry) {
+      for (const auto& [router, manifest] : manifests) {
+        if (routers_without_batches.contains(router)) continue;
+        for (const uint64_t fingerprint :
+             manifest->measurement().audit_list().record_fingerprints()) {
+          add_entry({fingerprint});
+        }
+      }
+    });
+    const auto observations = sort_by_fingerprint<Observation>(
+        [&](const auto& add_entry) { visit_observations(manifests, add_entry); });
+    auto record = records.begin();
+    for (auto begin = observations.begin(), end = begin; begin != observations.end(); begin = end) {
+      while (end != observations.end() && end->fingerprint == begin->fingerprint) ++end;
+      while (record != records.end() && record->fingerprint < begin->fingerprint) ++record;
+      add_flow({begin, end}, record != records.end() && record->fingerprint == begin->fingerprint);
     }
   }
 
  private:
-  void read_list(RouterId router, const pb::Measurement& measurement,
-                 std::vector<Observation>& observations) {
-    const pb::AuditList& list = measurement.audit_list();
-    const auto min_level = std::max<uint8_t>(list.min_level(), common_level_);
-    min_levels_[router] = std::max(min_levels_[router], min_level);
-    const auto port_offset = static_cast<uint32_t>(sample_.port_names_.size() - 1);
-    for (const auto& port : measurement.ports()) sample_.port_names_.push_back(port.name());
-    record_fingerprints_.insert(record_fingerprints_.end(), list.record_fingerprints().begin(),
-                                list.record_fingerprints().end());
-    for (int index = 0; index < list.fingerprints_size(); ++index) {
-      if (list.levels(index) < min_level) continue;
-      const uint32_t hops =
-          measurement.contexts(static_cast<int>(list.context_indexes(index))).hops();
-      const uint32_t port = list.input_ports(index);
-      observations.push_back({.fingerprint = list.fingerprints(index),
-                              .context = unpack_hops(router, hops),
-                              .ttl = static_cast<uint16_t>(list.ttls(index)),
-                              .input_port = port == 0 ? 0 : port_offset + port,
-                              .level = static_cast<uint8_t>(list.levels(index)),
-                              .min_level = min_level,
-                              .is_interior = list.is_interior(index)});
+  uint8_t get_min_level(const pb::AuditList& list) const {
+    return std::max<uint8_t>(list.min_level(), common_level_);
+  }
+
+  void visit_observations(const RouterManifests& manifests, const auto& visit) const {
+    uint32_t port_offset = 0;
+    for (const auto& [router, manifest] : manifests) {
+      const pb::Measurement& measurement = manifest->measurement();
+      const pb::AuditList& list = measurement.audit_list();
+      const uint8_t min_level = get_min_level(list);
+      for (int index = 0; index < list.fingerprints_size(); ++index) {
+        if (list.levels(index) < min_level) continue;
+        const uint32_t hops =
+            measurement.contexts(static_cast<int>(list.context_indexes(index))).hops();
+        const uint32_t port = list.input_ports(index);
+        visit({.fingerprint = list.fingerprints(index),
+               .context = unpack_hops(router, hops),
+               .ttl = static_cast<uint16_t>(list.ttls(index)),
+               .input_port = port == 0 ? 0 : port_offset + port,
+               .level = static_cast<uint8_t>(list.levels(index)),
+               .min_level = min_level,
+               .is_interior = list.is_interior(index)});
+      }
+      port_offset += measurement.ports_size();
     }
   }
 
   // The lists are nested samples, so the one with the least level decides whether a flow is listed.
-  void add_flow(Observations observations) {
+  void add_flow(Observations observations, bool is_recorded) {
     uint8_t min_level = kNoLevel;
     uint8_t interior_level = kNoLevel;
     for (const Observation& observation : observations) {
@@ -155,7 +219,7 @@ class AuditSample::Builder {
       if (is_lost_on_link(observation, observations)) {
         const Context& context = observation.context;
         sample_.lost_flow_counts_[{context.router, context.next}] +=
-            std::exp2(std::max(observation.min_level, min_levels_[context.next]));
+            get_level_weight(std::max(observation.min_level, min_levels_[context.next]));
       }
     }
     const Observation& first_hop = find_first_hop(observations);
@@ -164,28 +228,30 @@ class AuditSample::Builder {
     const PathEnd ingress =
         find_path_end(first_hop, first_hop.context.previous, has_interior_packet);
     const PathEnd egress = find_path_end(last_hop, last_hop.context.next, has_interior_packet);
-    AuditFlow flow{
-        .fingerprint = first_hop.fingerprint,
-        .weight = std::exp2(min_level),
-        .ingress = ingress.router,
-        .egress = egress.router,
-        .ingress_weight = ingress.weight,
-        .pair_weight =
-            ingress.weight > 0 && egress.weight > 0 ? std::max(ingress.weight, egress.weight) : 0,
-        .ingress_port = first_hop.input_port,
-        .is_discarded = last_hop.context.next == kDiscardHop,
-        .is_interior = interior_level == min_level,
-        .is_recorded = std::ranges::binary_search(record_fingerprints_, first_hop.fingerprint)};
+    AuditFlow flow{.fingerprint = first_hop.fingerprint,
+                   .weight = get_level_weight(min_level),
+                   .ingress = ingress.router,
+                   .egress = egress.router,
+                   .ingress_weight = ingress.weight,
+                   .pair_weight = ingress.weight > 0 && egress.weight > 0
+                                      ? std::max(ingress.weight, egress.weight)
+                                      : 0,
+                   .ingress_port = first_hop.input_port,
+                   .is_discarded = last_hop.context.next == kDiscardHop,
+                   .is_interior = interior_level == min_level,
+                   .is_recorded = is_recorded};
     flow.is_ingress_silent =
         flow.ingress != first_hop.context.router && !is_complete_[flow.ingress];
     flow.is_from_router = is_complete_[flow.ingress] && is_unseen_by(flow.ingress, observations);
     flow.may_have_unlisted_record =
+        has_unlisted_records_ &&
         std::ranges::any_of(observations, std::bind_front(&Builder::may_have_unlisted_record, this),
                             &Observation::context);
     sample_.flows_.push_back(flow);
     for (const RouterId router : {flow.ingress, flow.egress}) {
       if (flow.is_interior && !is_complete_[router] && is_unseen_by(router, observations)) {
-        sample_.unseen_flow_counts_[router] += std::exp2(std::max(min_level, min_levels_[router]));
+        sample_.unseen_flow_counts_[router] +=
+            get_level_weight(std::max(min_level, min_levels_[router]));
       }
     }
   }
@@ -195,12 +261,12 @@ class AuditSample::Builder {
   PathEnd find_path_end(const Observation& outermost, RouterId adjacent_hop,
                         bool has_interior_packet) const {
     if (adjacent_hop >= min_levels_.size()) {
-      return {outermost.context.router, std::exp2(outermost.min_level)};
+      return {outermost.context.router, get_level_weight(outermost.min_level)};
     }
     const uint8_t min_level = std::max(outermost.min_level, min_levels_[adjacent_hop]);
     const bool is_known =
         outermost.level >= min_level && (has_interior_packet || !is_complete_[adjacent_hop]);
-    return {adjacent_hop, is_known ? std::exp2(min_level) : 0};
+    return {adjacent_hop, is_known ? get_level_weight(min_level) : 0};
   }
 
   // A manifest that replaces one with a refused batch lists no record, although the batches that
@@ -236,7 +302,7 @@ class AuditSample::Builder {
   AuditSample& sample_;
   // Every manifest lists the fingerprints of its records from this level on.
   uint8_t common_level_ = 0;
-  std::vector<uint64_t> record_fingerprints_;
+  bool has_unlisted_records_ = false;  // Otherwise may_have_unlisted_record is always false.
   // These are indexed by RouterId.
   std::vector<uint8_t> min_levels_;
   std::vector<bool> is_complete_;
@@ -244,15 +310,11 @@ class AuditSample::Builder {
   std::vector<bool> has_counter_manifest_;
 };
 
-AuditSample::AuditSample(const Timing& timing, const EpochSnapshot& snapshot, size_t router_count,
-                         const std::set<RouterId>& routers_without_batches)
+AuditSample::AuditSample(const Timing& timing, std::span<const DecodedManifest> manifests,
+                         size_t router_count, const std::set<RouterId>& routers_without_batches)
     : port_names_{""}, unseen_flow_counts_(router_count) {
-  RouterManifests manifests = read_sampled_manifests(timing, snapshot, router_count);
-  for (auto& [router, manifest] : manifests) {
-    if (!routers_without_batches.contains(router)) continue;
-    manifest.mutable_measurement()->mutable_audit_list()->clear_record_fingerprints();
-  }
-  Builder(*this, snapshot, router_count).add_manifests(timing, manifests);
+  Builder(*this, manifests, router_count)
+      .add_manifests(timing, select_sampled_manifests(timing, manifests), routers_without_batches);
   filter_.resize(std::bit_ceil(flows_.size() / 2));
   for (const AuditFlow& flow : flows_) {
     filter_[flow.fingerprint / 64 & (filter_.size() - 1)] |= uint64_t{1} << flow.fingerprint % 64;

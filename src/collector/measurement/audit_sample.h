@@ -9,6 +9,7 @@
 #include <utility>
 #include <vector>
 
+#include "collector/measurement/measured_manifest.h"
 #include "common/base/context.h"
 #include "common/protocol/object_store.h"
 
@@ -44,9 +45,11 @@ class AuditSample {
  public:
   using FlowCountsByLink = std::map<std::pair<RouterId, RouterId>, double>;
 
-  // Every shard has all manifests, so `snapshot` may come from any shard. No flow counts as
-  // recorded by `routers_without_batches`.
-  AuditSample(const Timing& timing, const EpochSnapshot& snapshot, size_t router_count,
+  // Every shard has all manifests, so `snapshot` may come from any shard.
+  AuditSample(const Timing& timing, const EpochSnapshot& snapshot, size_t router_count)
+      : AuditSample(timing, decode_manifests(snapshot, router_count), router_count) {}
+  // No flow counts as recorded by `routers_without_batches`.
+  AuditSample(const Timing& timing, std::span<const DecodedManifest> manifests, size_t router_count,
               const std::set<RouterId>& routers_without_batches = {});
 
   // Empty for an epoch of release 0.3.0 or earlier.

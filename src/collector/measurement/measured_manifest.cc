@@ -6,6 +6,7 @@
 #include <utility>
 #include <vector>
 
+#include "common/base/parallel.h"
 #include "common/protocol/manifest.h"
 
 namespace flowstitch::collector {
@@ -28,20 +29,35 @@ bool has_valid_audit_list(const pb::Measurement& measurement) {
 
 }  // namespace
 
+std::vector<DecodedManifest> decode_manifests(const EpochSnapshot& snapshot, size_t router_count,
+                                              size_t thread_count) {
+  std::vector<const StoredObject*> objects;
+  for (const StoredObject& object : snapshot.objects) {
+    if (object.id.kind == ObjectKind::kManifest && object.id.source < router_count) {
+      objects.push_back(&object);
+    }
+  }
+  std::vector<DecodedManifest> manifests(objects.size());
+  run_tasks(objects.size(), {thread_count}, [&](size_t index, size_t /*thread_index*/) {
+    manifests[index] = {objects[index]->id, try_decode_manifest(objects[index]->content.view())};
+  });
+  return manifests;
+}
+
+bool has_valid_measurement(const Timing& timing, Epoch epoch, const pb::Manifest& manifest) {
+  const pb::Measurement& measurement = manifest.measurement();
+  return manifest.has_measurement() && timing.get_start_us(epoch) <= measurement.begin_us() &&
+         measurement.begin_us() <= measurement.end_us() &&
+         measurement.end_us() <= timing.get_end_us(epoch) && has_valid_audit_list(measurement);
+}
+
 std::optional<pb::Manifest> parse_measured_manifest(const Timing& timing,
                                                     const StoredObject& object,
                                                     size_t router_count) {
   if (object.id.kind != ObjectKind::kManifest || object.id.source >= router_count)
     return std::nullopt;
   std::optional<pb::Manifest> manifest = try_decode_manifest(object.content.view());
-  if (!manifest || !manifest->has_measurement()) return std::nullopt;
-  const pb::Measurement& measurement = manifest->measurement();
-  if (measurement.begin_us() < timing.get_start_us(object.id.epoch) ||
-      measurement.begin_us() > measurement.end_us() ||
-      measurement.end_us() > timing.get_end_us(object.id.epoch) ||
-      !has_valid_audit_list(measurement)) {
-    return std::nullopt;
-  }
+  if (!manifest || !has_valid_measurement(timing, object.id.epoch, *manifest)) return std::nullopt;
   return manifest;
 }
 

@@ -1,15 +1,27 @@
 #pragma once
 
 #include <optional>
+#include <vector>
 
 #include "common/base/context.h"
 #include "common/protocol/manifest.pb.h"
-#include "common/protocol/object.h"
+#include "common/protocol/object_store.h"
 
 namespace flowstitch::collector {
 
-// Empty unless `object` is a manifest of one of the routers and has a consistent measurement. All
-// indexes and levels of a result are valid.
+struct DecodedManifest {
+  ObjectId id;
+  std::optional<pb::Manifest> manifest;  // Empty if decode_manifest rejects it.
+};
+
+// The manifests of the first `router_count` routers, in the order of `snapshot`.
+std::vector<DecodedManifest> decode_manifests(const EpochSnapshot& snapshot, size_t router_count,
+                                              size_t thread_count = 1);
+
+// Whether `manifest` has a measurement within `epoch`, whose indexes and levels are all valid.
+bool has_valid_measurement(const Timing& timing, Epoch epoch, const pb::Manifest& manifest);
+
+// Empty unless `object` is a manifest of one of the routers and has a valid measurement.
 std::optional<pb::Manifest> parse_measured_manifest(const Timing& timing,
                                                     const StoredObject& object,
                                                     size_t router_count);

@@ -3,15 +3,16 @@
 #include <algorithm>
 #include <tuple>
 
-#include "collector/measurement/measured_manifest.h"
-
 namespace flowstitch::collector {
 namespace {
 
 void add_measurement(RouterId router, const pb::Measurement& measurement,
                      RouterCounters& counters) {
   for (const pb::ContextMeasurement& context : measurement.contexts()) {
-    ContextCount& count = counters.contexts[unpack_hops(router, context.hops())];
+    // Routers list their contexts in ascending order.
+    ContextCount& count =
+        counters.contexts.try_emplace(counters.contexts.end(), unpack_hops(router, context.hops()))
+            ->second;
     count.traffic += {context.packet_count(), context.byte_count()};
     count.boundary_packet_count +=
         std::min(context.boundary_packet_count(), context.packet_count());
@@ -90,6 +91,50 @@ PortCount sum_disjoint_intervals(std::vector<PortInterval>& intervals) {
   return best_sums.back();
 }
 
+class CounterReader {
+ public:
+  CounterReader(const Timing& timing, size_t router_count)
+      : timing_(timing),
+        routers_(router_count),
+        port_intervals_(router_count),
+        traffic_durations_us_(router_count) {}
+
+  void add_manifest(const ObjectId& id, const pb::Manifest& manifest) {
+    RouterCounters& counters = routers_[id.source];
+    add_measurement(id.source, manifest.measurement(), counters);
+    counters.counted_us =
+        std::min(counters.counted_us + compute_counted_us(manifest), timing_.epoch_us);
+    if (std::ranges::any_of(manifest.measurement().contexts(),
+                            &pb::ContextMeasurement::packet_count)) {
+      traffic_durations_us_[id.source] += compute_counted_us(manifest);
+    }
+    if (is_measurement_complete(timing_, manifest)) {
+      counters.is_complete = true;
+      if (manifest.has_link_readings())
+        counters.link_readings = read_link_counts(manifest.link_readings());
+    }
+    add_port_intervals(timing_, id.epoch, manifest, port_intervals_[id.source]);
+  }
+
+  std::vector<RouterCounters> take_counters() {
+    for (size_t router = 0; router < routers_.size(); ++router) {
+      routers_[router].repeated_us =
+          std::max<int64_t>(traffic_durations_us_[router] - timing_.epoch_us, 0);
+      for (auto& [name, intervals] : port_intervals_[router]) {
+        PortCount& count = routers_[router].ports[name] = sum_disjoint_intervals(intervals);
+        count.is_complete = count.is_complete && count.counted_us == timing_.epoch_us;
+      }
+    }
+    return std::move(routers_);
+  }
+
+ private:
+  const Timing& timing_;
+  std::vector<RouterCounters> routers_;
+  std::vector<IntervalsByPort> port_intervals_;
+  std::vector<int64_t> traffic_durations_us_;
+};
+
 }  // namespace
 
 LinkCounts get_link_counts(const RouterCounters& counters) {
@@ -113,36 +158,24 @@ size_t count_epoch_routers(const EpochSnapshot& snapshot, size_t configured_coun
 std::vector<RouterCounters> read_router_counters(const Timing& timing,
                                                  const EpochSnapshot& snapshot,
                                                  size_t router_count) {
-  std::vector<RouterCounters> routers(router_count);
-  std::vector<IntervalsByPort> port_intervals(router_count);
-  std::vector<int64_t> traffic_durations_us(router_count);
+  CounterReader reader(timing, router_count);
   for (const StoredObject& object : snapshot.objects) {
     const auto manifest = parse_measured_manifest(timing, object, router_count);
-    if (!manifest) continue;
-    RouterCounters& counters = routers[object.id.source];
-    add_measurement(object.id.source, manifest->measurement(), counters);
-    counters.counted_us =
-        std::min(counters.counted_us + compute_counted_us(*manifest), timing.epoch_us);
-    if (std::ranges::any_of(manifest->measurement().contexts(),
-                            &pb::ContextMeasurement::packet_count)) {
-      traffic_durations_us[object.id.source] += compute_counted_us(*manifest);
-    }
-    if (is_measurement_complete(timing, *manifest)) {
-      counters.is_complete = true;
-      if (manifest->has_link_readings())
-        counters.link_readings = read_link_counts(manifest->link_readings());
-    }
-    add_port_intervals(timing, object.id.epoch, *manifest, port_intervals[object.id.source]);
+    if (manifest) reader.add_manifest(object.id, *manifest);
   }
-  for (size_t router = 0; router < router_count; ++router) {
-    routers[router].repeated_us =
-        std::max<int64_t>(traffic_durations_us[router] - timing.epoch_us, 0);
-    for (auto& [name, intervals] : port_intervals[router]) {
-      PortCount& count = routers[router].ports[name] = sum_disjoint_intervals(intervals);
-      count.is_complete = count.is_complete && count.counted_us == timing.epoch_us;
+  return reader.take_counters();
+}
+
+std::vector<RouterCounters> read_router_counters(const Timing& timing,
+                                                 std::span<const DecodedManifest> manifests,
+                                                 size_t router_count) {
+  CounterReader reader(timing, router_count);
+  for (const auto& [id, manifest] : manifests) {
+    if (manifest && has_valid_measurement(timing, id.epoch, *manifest)) {
+      reader.add_manifest(id, *manifest);
     }
   }
-  return routers;
+  return reader.take_counters();
 }
 
 }  // namespace flowstitch::collector

@@ -4,9 +4,11 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <span>
 #include <string>
 #include <vector>
 
+#include "collector/measurement/measured_manifest.h"
 #include "common/base/context.h"
 #include "common/protocol/object_store.h"
 
@@ -75,6 +77,9 @@ size_t count_epoch_routers(const EpochSnapshot& snapshot, size_t configured_coun
 // Indexed by RouterId. Every shard has all manifests, so `snapshot` may come from any shard.
 std::vector<RouterCounters> read_router_counters(const Timing& timing,
                                                  const EpochSnapshot& snapshot,
+                                                 size_t router_count);
+std::vector<RouterCounters> read_router_counters(const Timing& timing,
+                                                 std::span<const DecodedManifest> manifests,
                                                  size_t router_count);
 
 }  // namespace flowstitch::collector

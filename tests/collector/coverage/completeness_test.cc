@@ -64,6 +64,29 @@ TEST_F(CompletenessTest, TheNextEpochProvesThatNoProcessFollowedEvenForASavedBlo
   EXPECT_NE(summaries.get_summary(kEpoch)->revision(), revision);
 }
 
+TEST_F(CompletenessTest, TheChainCompletesAnEpochOnlyWithTheManifestsOfItsSnapshot) {
+  transit_manifest.mutable_link();
+  stop_transit_router();
+  const EpochSnapshot earlier_snapshot = inputs.make_snapshot();
+  const auto link_manifest = [](pb::Manifest& manifest, uint64_t previous_incarnation) {
+    manifest.mutable_link()->mutable_previous()->set_epoch(kEpoch);
+    manifest.mutable_link()->mutable_previous()->set_incarnation(previous_incarnation);
+  };
+  EpochInputs next(kTiming, kEpoch + 1, topology);
+  next.add_period(next.add_manifest(1), 1, kSecondUs, kTiming.epoch_us, {});
+  link_manifest(next.manifests.begin()->second, 2);
+  next.save_objects(store);
+  EXPECT_FALSE(read_totals().is_complete);
+
+  pb::Manifest& second = inputs.add_manifest(1);
+  inputs.add_period(second, 1, 2 * kSecondUs, 3 * kSecondUs, {});
+  link_manifest(second, 1);
+  inputs.save_objects(store);
+  EXPECT_TRUE(read_totals().is_complete);
+  const std::array<uint32_t, 1> routers = {1};
+  EXPECT_TRUE(periods.get_evidence().find_stopped_routers(earlier_snapshot, routers).empty());
+}
+
 TEST_F(CompletenessTest, PortReadingsDoNotCompleteAFencedEpoch) {
   transit_manifest.clear_periods();
   transit_manifest.clear_record_budget();

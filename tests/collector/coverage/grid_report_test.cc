@@ -2,6 +2,7 @@
 
 #include "collector/coverage/epoch_report.h"
 #include "collector/history/history_builder.h"
+#include "common/base/hash_ranges.h"
 #include "tests/support/epoch_inputs.h"
 
 namespace flowstitch::collector {
@@ -70,6 +71,53 @@ TEST_F(GridReportTest, BoundsPathsWhoseGapsAllDiffer) {
   EXPECT_EQ(summary.path_count(), 2 * kCornerPathCount + 2);
   EXPECT_EQ(summary.min_listed_coverage(), 0.5);
   EXPECT_EQ(summary.expected_coverage(), 0.5);
+}
+
+// Every router is an edge router, and the ingress owns all hashes of a path.
+pb::CoverageSummary summarize_overflowing_ring(const PathLimits& limits, size_t thread_count) {
+  constexpr RouterId kRouterCount = 61;
+  std::vector<Link> links;
+  for (RouterId router = 0; router < kRouterCount; ++router) {
+    links.push_back({router, static_cast<RouterId>((router + 1) % kRouterCount)});
+  }
+  const Topology topology = make_symmetric_topology(kRouterCount, links);
+  EpochInputs inputs({}, 30'000'000, topology);
+  for (RouterId router = 0; router < kRouterCount; ++router) {
+    std::vector<ContextRanges> contexts;
+    for (const Link& link : std::ranges::equal_range(topology.links, router, {}, &Link::source)) {
+      contexts.push_back({{kNoRouter, router, link.target}, get_all_hashes()});
+    }
+    contexts.push_back({{kNoRouter, router, kNoRouter}, get_all_hashes()});
+    inputs.add_steady_manifest(router, contexts).set_retained_share(0.2 + 0.01 * router);
+  }
+  const EpochSnapshot snapshot = inputs.make_snapshot();
+  HistoryBuilder builder({}, topology, std::vector(kRouterCount, true));
+  return EpochReport(
+             {.router_count = kRouterCount, .thread_count = thread_count, .path_limits = limits},
+             snapshot, builder.build_history(snapshot))
+      .get_summary();
+}
+
+TEST(SampledCausesTest, KeepTheBoundsAndEstimateEachGap) {
+  const pb::CoverageSummary exact = summarize_overflowing_ring({}, 1);
+  const PathLimits limits{.max_explained_tile_count = 60};  // Half of the paths.
+  const pb::CoverageSummary sampled = summarize_overflowing_ring(limits, 1);
+  EXPECT_EQ(sampled.SerializeAsString(), summarize_overflowing_ring(limits, 3).SerializeAsString());
+  EXPECT_EQ(sampled.min_listed_coverage(), exact.min_listed_coverage());
+  EXPECT_EQ(sampled.expected_coverage(), exact.expected_coverage());
+  double explained_share = sampled.expected_coverage();
+  size_t inexact_count = 0;
+  for (const pb::Gap& expected : exact.gaps()) {
+    const auto gap = std::ranges::find(sampled.gaps(), expected.router(), &pb::Gap::router);
+    ASSERT_NE(gap, sampled.gaps().end());
+    EXPECT_EQ(expected.path_count(), 61);
+    EXPECT_NEAR(gap->path_count(), 61, 25);
+    EXPECT_NEAR(gap->expected_loss() / expected.expected_loss(), 1, 0.4);
+    explained_share += gap->expected_loss();
+    inexact_count += gap->path_count() != 61 ? 1 : 0;
+  }
+  EXPECT_GT(inexact_count, 0);
+  EXPECT_NEAR(explained_share, 1, 1e-12);
 }
 
 }  // namespace

@@ -86,7 +86,8 @@ class RandomEpoch {
       const PathCoverage evaluation = evaluator.evaluate_path(routed_path);
       EXPECT_EQ(evaluation.coverage, coverage);
       double explained_share = coverage;
-      for (const PathLoss& loss : loss_finder.find_path_losses(routed_path, evaluation.worst_time)) {
+      for (const PathLoss& loss :
+           loss_finder.find_path_losses(routed_path, evaluation.worst_time)) {
         explained_share += loss.share;
         const pb::Gap gap = loss.gap_index == listed.get_index().get_unassigned_gap_index()
                                 ? make_gap(kNoRouter, pb::Gap::UNASSIGNED)
@@ -131,8 +132,7 @@ class RandomEpoch {
   void check_classes() const {
     const auto report = compute_report();
     const auto classified = compute_report({.max_suffix_count = 0});
-    const auto bounded =
-        compute_report({.max_suffix_count = 0, .max_exact_class_count = 0});
+    const auto bounded = compute_report({.max_suffix_count = 0, .max_exact_class_count = 0});
     std::map<std::pair<RouterId, RouterId>, std::vector<RouterPath>> pair_paths;
     for (const auto& [path, starts] : window_starts_) {
       pair_paths[{path.front(), path.back()}].push_back(path);

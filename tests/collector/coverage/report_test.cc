@@ -296,6 +296,56 @@ TEST_F(ReportTest, DoesNotRecomputeForUnrelatedObjects) {
   EXPECT_EQ(get_report_count(reports), 1);
 }
 
+TEST_F(ReportTest, ARevisionKeepsThePartsWhoseInputsAreUnchanged) {
+  const auto revise_report = [&] {
+    const uint64_t revision = publish_summary().revision();
+    const EpochReportPointer report = reports.get_report(kEpoch);
+    ReportService other_replica({kTiming, 3}, store, history_builder, get_time_us);
+    const pb::CoverageSummary expected = other_replica.get_report(kEpoch)->get_summary();
+    EXPECT_EQ(report->get_summary().SerializeAsString(), expected.SerializeAsString()) << revision;
+    return report;
+  };
+  inputs.has_history = false;
+  transit_manifest.add_batches()->set_sequence(4);
+  const EpochReportPointer without_batch = revise_report();
+  store.write_quorum({{kEpoch, ObjectKind::kBatch, 1, 1, 4}});
+  const EpochReportPointer without_history = revise_report();
+  EXPECT_NE(&without_history->get_recordings(), &without_batch->get_recordings());
+
+  inputs.has_history = true;
+  const EpochReportPointer with_same_routes = revise_report();
+  EXPECT_NE(with_same_routes->get_summary().revision(), without_history->get_summary().revision());
+  EXPECT_EQ(&with_same_routes->get_paths(), &without_history->get_paths());
+
+  inputs.add_link_event(kSecondUs, {0, 2});
+  store.write_quorum({{kEpoch, ObjectKind::kRoutingHistory, 0, 1},
+                      SharedBytes(inputs.history.SerializeAsString())});
+  const EpochReportPointer with_other_routes = revise_report();
+  EXPECT_EQ(with_other_routes->get_summary().path_count(), 6);
+  EXPECT_EQ(&with_other_routes->get_recordings(), &without_history->get_recordings());
+}
+
+// Each half is unrecorded at another time, so no instant lacks more than half.
+TEST_F(ReportTest, StatesTheWorstInstantAndNotEachHashsWorstTime) {
+  inputs.add_drop(transit_manifest, 10 * kSecondUs, 11 * kSecondUs);
+  inputs.add_drop(inputs.manifests.find(0)->second, 20 * kSecondUs, 21 * kSecondUs);
+  publish_summary();
+  EXPECT_EQ(reports.get_report(kEpoch)->get_paths().get_pair_coverage(0, 2), 0.5);
+}
+
+// The drops of router 2 give far more critical times than the path from 0 to 2 has holdings.
+TEST_F(ReportTest, FindsTheWorstInstantAmongManyCriticalTimes) {
+  for (int64_t time_us = 0; time_us < 59 * kSecondUs; time_us += kSecondUs / 4) {
+    inputs.add_drop(inputs.manifests.find(2)->second, time_us, time_us + 1);
+  }
+  transit_manifest.set_retained_share(0.5);
+  inputs.add_drop(inputs.manifests.find(0)->second, 40 * kSecondUs, 41 * kSecondUs);
+  publish_summary();
+  const EpochReportPointer report = reports.get_report(kEpoch);
+  ASSERT_GT(report->get_paths().get_index().get_time_count(), 200);
+  EXPECT_EQ(report->get_paths().get_pair_coverage(0, 2), 0.25);
+}
+
 TEST_F(ReportTest, IncludesManifestsThatArriveJustAfterTheRequest) {
   int clock_read_count = 0;
   ReportService service({kTiming, 3}, store, history_builder, [&] {

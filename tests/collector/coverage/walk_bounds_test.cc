@@ -24,8 +24,10 @@ class RandomWalks {
 
   // Returns the network's bound.
   double check_bounds() const {
+    const EpochSnapshot snapshot = inputs_.make_snapshot();
     const EpochRecordings recordings =
-        read_recordings({kWalkTiming, kWalkRouters.size()}, inputs_.make_snapshot());
+        read_recordings({kWalkTiming, kWalkRouters.size()}, snapshot,
+                        decode_manifests(snapshot, kWalkRouters.size()));
     const WalkInputs walk_inputs{kWalkTiming, inputs_.epoch, recordings, link_losses_};
     const double coverage = compute_network_bound(walk_inputs).coverage;
     EXPECT_EQ(coverage, compute_reference_bound());

@@ -1,0 +1,78 @@
+#include "collector/coverage/manifest_analysis.h"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace flowstitch::collector {
+namespace {
+
+std::set<RouterId> find_routers_without_batches(const EpochRecordings& recordings) {
+  std::set<RouterId> routers;
+  for (const pb::Gap& gap : recordings.gaps) {
+    if (gap.reason() == pb::Gap::MISSING_BATCH) routers.insert(gap.router());
+  }
+  return routers;
+}
+
+PairWeights weigh_pairs(const AuditSample& sample, size_t router_count) {
+  PairWeights weights(router_count);
+  for (const AuditFlow& flow : sample.get_flows()) {
+    if (flow.is_from_router) continue;
+    weights[flow.egress].push_back({flow.ingress, static_cast<float>(flow.pair_weight)});
+  }
+  return weights;
+}
+
+}  // namespace
+
+ManifestAnalysis::ManifestAnalysis(const CoverageConfig& config, const EpochSnapshot& snapshot,
+                                   const ExternalEvidence* evidence)
+    : timing(config.timing), epoch(snapshot.epoch), thread_count(config.thread_count) {
+  const std::vector<DecodedManifest> manifests =
+      decode_manifests(snapshot, config.router_count, thread_count);
+  recordings = read_recordings(config, snapshot, manifests, evidence);
+  input_ids = list_input_ids(snapshot);
+  counters = read_router_counters(timing, manifests, config.router_count);
+  const AuditSample sample(timing, manifests, config.router_count,
+                           find_routers_without_batches(recordings));
+  link_losses = find_link_losses(sample, counters);
+  pair_weights = weigh_pairs(sample, config.router_count);
+  add_flow_coverage(sample, evidence);
+  network_bound = compute_network_bound(get_walk_inputs());
+}
+
+bool ManifestAnalysis::describes_snapshot(const EpochSnapshot& snapshot) const {
+  return snapshot.epoch == epoch && list_input_ids(snapshot) == input_ids;
+}
+
+void ManifestAnalysis::add_flow_coverage(const AuditSample& sample,
+                                         const ExternalEvidence* evidence) {
+  std::map<RouterId, double> flow_counts_by_router;
+  if (evidence != nullptr && !sample.get_flows().empty()) {
+    for (RouterId router = 0; router < counters.size(); ++router) {
+      if (recordings.routers[router].is_active &&
+          is_mostly_uncounted(timing, counters[router].counted_us)) {
+        silent_routers.push_back(router);
+      }
+    }
+    local_flow_counts = evidence->find_local_flow_counts(epoch, silent_routers);
+    for (size_t index = 0; index < silent_routers.size(); ++index) {
+      flow_counts_by_router[silent_routers[index]] = local_flow_counts[index];
+    }
+  }
+  flow_coverage = estimate_flow_coverage(timing, sample, counters, flow_counts_by_router);
+}
+
+std::vector<ObjectId> ManifestAnalysis::list_input_ids(const EpochSnapshot& snapshot) const {
+  std::vector<ObjectId> ids;
+  for (const auto& [id, content] : snapshot.objects) {
+    if (id.kind == ObjectKind::kManifest || id.kind == ObjectKind::kFence) ids.push_back(id);
+  }
+  for (const ObjectId& id : recordings.local_batch_ids) {
+    if (std::ranges::binary_search(snapshot.objects, id, {}, &StoredObject::id)) ids.push_back(id);
+  }
+  return ids;
+}
+
+}  // namespace flowstitch::collector
