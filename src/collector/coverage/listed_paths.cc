@@ -1,9 +1,10 @@
 #include "collector/coverage/listed_paths.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <deque>
 #include <functional>
-#include <numbers>
 
 #include "collector/coverage/path_classes.h"
 #include "collector/coverage/suffix_tree.h"
@@ -22,6 +23,32 @@ constexpr size_t kMaxExactClassCount = 32'768;
 constexpr size_t kMaxExactClassCountPerReport = 4'000'000;
 constexpr size_t kMaxExplainedTilesPerRouter = 2;
 constexpr size_t kMaxExplainedTilesPerReport = 6'000'000;
+
+// Lays the items' probabilities end to end, and draws one point from each unit interval. Equal
+// distances between the points would select the same ingress routers again in a regular topology.
+class StratifiedSampler {
+ public:
+  explicit StratifiedSampler(uint64_t seed) : seed_(seed) { draw_point(); }
+
+  // Returns the number of items for which the next one stands. Its expectation is 1.
+  double draw_item(double probability) {
+    if (probability >= 1) return 1;
+    double point_count = 0;
+    for (position_ += probability; point_ < position_; draw_point()) ++point_count;
+    return point_count == 0 ? 0 : point_count / probability;
+  }
+
+ private:
+  void draw_point() {
+    const uint64_t bits = XXH3_64bits_withSeed(&interval_, sizeof(interval_), seed_);
+    point_ = static_cast<double>(interval_++) + static_cast<double>(bits >> 11) * 0x1p-53;
+  }
+
+  const uint64_t seed_;
+  uint64_t interval_ = 0;
+  double position_ = 0;
+  double point_ = 0;
+};
 
 }  // namespace
 
@@ -119,7 +146,7 @@ class ListedPaths::EgressEvaluator {
     });
   }
 
-  // Finds the causes on all lossy paths or, if they have too many tiles, on a systematic sample.
+  // Finds the causes on all lossy paths or, if they have too many tiles, on a stratified sample.
   // Half of that is uniform, for the path counts, and half is in proportion to the weighted loss.
   void explain_paths(PathTotals& totals) {
     if (lossy_paths_.empty()) return;
@@ -134,22 +161,19 @@ class ListedPaths::EgressEvaluator {
     const double half_sample_size = std::max(sampled_share * path_count / 2, 1.0);
     const double min_probability = sampled_share >= 1 ? 1 : half_sample_size / path_count;
     const double probability_per_loss = total_loss > 0 ? half_sample_size / total_loss : 0;
-    // Multiples of the golden ratio give evenly spread offsets.
-    double position = std::fmod(paths_.get_egress() * std::numbers::phi, 1);
+    StratifiedSampler sampler(paths_.get_egress());
     double sampled_loss = 0;
     weighted_losses_.clear();
     for (const EvaluatedPath& path : lossy_paths_) {
       const auto [coverage, worst_time] = path.result;
       const double weight = pairs_[path.ingress].get_path_weight();
-      const double probability =
-          std::min(min_probability + probability_per_loss * weight * (1 - coverage), 1.0);
-      position += probability;
-      if (position < 1) continue;
-      position -= 1;
+      const double represented_count =
+          sampler.draw_item(min_probability + probability_per_loss * weight * (1 - coverage));
+      if (represented_count == 0) continue;
       for (const auto& [gap_index, share] :
            loss_finder_.find_path_losses(tree_.get_path(path.suffix_index), worst_time)) {
-        totals.lossy_path_counts[gap_index] += 1 / probability;
-        weighted_losses_.push_back({gap_index, weight * share / probability});
+        totals.lossy_path_counts[gap_index] += represented_count;
+        weighted_losses_.push_back({gap_index, weight * share * represented_count});
         sampled_loss += weighted_losses_.back().share;
       }
     }

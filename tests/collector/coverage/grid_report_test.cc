@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <cmath>
+
 #include "collector/coverage/epoch_report.h"
 #include "collector/history/history_builder.h"
 #include "common/base/hash_ranges.h"
@@ -106,17 +108,19 @@ TEST(SampledCausesTest, KeepTheBoundsAndEstimateEachGap) {
   EXPECT_EQ(sampled.min_listed_coverage(), exact.min_listed_coverage());
   EXPECT_EQ(sampled.expected_coverage(), exact.expected_coverage());
   double explained_share = sampled.expected_coverage();
-  size_t inexact_count = 0;
+  double count_variance = 0;
+  double loss_variance = 0;
   for (const pb::Gap& expected : exact.gaps()) {
     const auto gap = std::ranges::find(sampled.gaps(), expected.router(), &pb::Gap::router);
     ASSERT_NE(gap, sampled.gaps().end());
     EXPECT_EQ(expected.path_count(), 61);
-    EXPECT_NEAR(gap->path_count(), 61, 25);
-    EXPECT_NEAR(gap->expected_loss() / expected.expected_loss(), 1, 0.4);
+    count_variance += std::pow(static_cast<double>(gap->path_count()) / 61 - 1, 2) / 61;
+    loss_variance += std::pow(gap->expected_loss() / expected.expected_loss() - 1, 2) / 61;
     explained_share += gap->expected_loss();
-    inexact_count += gap->path_count() != 61 ? 1 : 0;
   }
-  EXPECT_GT(inexact_count, 0);
+  // Drawing each of 61 paths with probability 0.5 gives a relative error of 0.13.
+  EXPECT_NEAR(std::sqrt(count_variance), 0.13, 0.06);
+  EXPECT_NEAR(std::sqrt(loss_variance), 0.13, 0.06);
   EXPECT_NEAR(explained_share, 1, 1e-12);
 }
 
