@@ -1,8 +1,10 @@
 #include "collector/coverage/manifest_analysis.h"
 
 #include <algorithm>
+#include <bit>
 #include <map>
 #include <set>
+#include <span>
 
 namespace flowstitch::collector {
 namespace {
@@ -15,11 +17,35 @@ std::set<RouterId> find_routers_without_batches(const EpochRecordings& recording
   return routers;
 }
 
-PairWeights weigh_pairs(const AuditSample& sample, size_t router_count) {
-  PairWeights weights(router_count);
+// The sample follows a flow only as far as the first silent router. If that is no edge router, the
+// flow ends at an edge router that was silent too, which is drawn in proportion to its silent time.
+PairWeights weigh_pairs(const CoverageConfig& config, Epoch epoch, const AuditSample& sample,
+                        std::span<const RouterCounters> counters) {
+  std::vector<bool> hides_ends(counters.size());
+  std::vector<uint64_t> cumulative_silence_us;  // Of the edge routers, by RouterId.
+  uint64_t total_us = 0;
+  for (RouterId router = 0; router < counters.size(); ++router) {
+    const int64_t silence_us =
+        std::max<int64_t>(config.timing.epoch_us - counters[router].counted_us, 0);
+    const bool is_edge = config.is_edge_router(router, epoch);
+    hides_ends[router] = !is_edge && silence_us > 0;
+    if (is_edge && config.is_router_active(router, epoch)) total_us += silence_us;
+    cumulative_silence_us.push_back(total_us);
+  }
+  const auto find_edge_router = [&](RouterId end, uint64_t random_bits) {
+    if (!hides_ends[end] || total_us == 0) return end;
+    return static_cast<RouterId>(
+        std::ranges::upper_bound(cumulative_silence_us, random_bits % total_us) -
+        cumulative_silence_us.begin());
+  };
+  PairWeights weights(counters.size());
   for (const AuditFlow& flow : sample.get_flows()) {
     if (flow.is_from_router) continue;
-    weights[flow.egress].push_back({flow.ingress, static_cast<float>(flow.pair_weight)});
+    const RouterId egress = flow.is_discarded
+                                ? flow.egress
+                                : find_edge_router(flow.egress, std::rotl(flow.fingerprint, 32));
+    weights[egress].push_back(
+        {find_edge_router(flow.ingress, flow.fingerprint), static_cast<float>(flow.pair_weight)});
   }
   return weights;
 }
@@ -37,7 +63,7 @@ ManifestAnalysis::ManifestAnalysis(const CoverageConfig& config, const EpochSnap
   const AuditSample sample(timing, manifests, config.router_count,
                            find_routers_without_batches(recordings));
   link_losses = find_link_losses(sample, counters);
-  pair_weights = weigh_pairs(sample, config.router_count);
+  pair_weights = weigh_pairs(config, epoch, sample, counters);
   add_flow_coverage(sample, evidence);
   network_bound = compute_network_bound(get_walk_inputs());
 }
