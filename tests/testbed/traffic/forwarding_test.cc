@@ -73,6 +73,20 @@ TEST(FlowFilter, KeepsEveryFlowThatPassesTheRouterAndDropsOthers) {
   }
 }
 
+// Such a packet takes routes that did not exist when it entered the network.
+TEST(FlowFilter, KeepsPacketsThatAreReroutedInTransit) {
+  Scenario scenario = make_ring_scenario();
+  scenario.path_delay_us = 800 * kMillisecondUs;
+  scenario.convergence_delay = {};
+  scenario.link_changes = {{kFailureUs, LinkChangeKind::kDown, 3, 2}};
+  const GroundTruth truth(scenario);
+  const RouterId router = 6;
+  const FlowFilter filter(truth, {&router, 1});
+  const int64_t time_us = kFailureUs - 150 * kMillisecondUs;
+  ASSERT_EQ(trace_packet(truth, time_us).back().context, (Context{4, 3, kNoRouter}));
+  EXPECT_TRUE(filter.may_pass_local_router({0, 3, 5}, {time_us, time_us + 1}));
+}
+
 // A loop needs router 2 to converge before 1, or 1 before 0, so only some seeds have one.
 TEST(Forwarding, PacketsLoopUntilTheirTtlExpires) {
   Scenario scenario = make_ring_scenario();
