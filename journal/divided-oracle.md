@@ -85,6 +85,16 @@ All ran on one shared machine of 32 cores.
 | Collecting three epochs against the design target's traffic | 3 s |
 | Six network namespaces with host names, and one site's link removed from outside | All promises held. This kernel has no netem, so there was no delay. |
 
+## On 36 hosts
+
+The first run of the design target had six epochs and three sites 80 ms apart. Workers started within 14 s, and the replay lagged by at most 1 s. The 15 parts
+that were collected took 17 to 30 s to check, so they were ready 60 s after the last epoch. They had 2.4 million flows per epoch and no violation.
+
+Two things went wrong. The observer's result was not copied, which lost the reports' check and the timeline. Now every host that checks a part also stores the timelines and
+versions, and the collecting command sums the parts that it has. The observer's result could not be made much smaller cheaply: its path hashes alone take 0.4 MB per epoch.
+
+Also, a replica stores 1.1 GB or more per epoch, and disks of 8 GiB filled up. `testbed-prepare` now states an estimate.
+
 ## Where the time goes
 
 The kernel has no per-process account of waiting for the network, and its account of disk waits is off by default. The table therefore divides each host's cores, as

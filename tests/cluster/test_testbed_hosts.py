@@ -23,6 +23,7 @@ RESULT_FILE_NAME = "host-result.cbor.zst"
 SITES = ["east", "west", "north"]
 SERVER_HOSTS = [f"127.0.1.{number}" for number in range(1, 7)]
 ROUTER_HOSTS = [f"127.0.2.{number}" for number in range(1, 4)]
+OBSERVER_HOST = ROUTER_HOSTS[-1]
 STARTUP_SECONDS = 25
 FLOW_COUNT = 12_000
 
@@ -148,13 +149,20 @@ def test_routers_are_divided_by_load(run):
     assert [bool(routers) for routers in router_lists] == [False] * 6 + [True] * 3
 
 
-@pytest.mark.parametrize("host", [SERVER_HOSTS[0], ROUTER_HOSTS[0]])
-def test_missing_result_fails_the_run(run, host, tmp_path):
+@pytest.mark.parametrize("host", [SERVER_HOSTS[0], ROUTER_HOSTS[0], OBSERVER_HOST])
+def test_missing_result_fails_the_run_and_keeps_the_other_results(run, host, tmp_path):
     shutil.copytree(run.directory / "results", tmp_path / "results")
     (tmp_path / "results" / host / RESULT_FILE_NAME).unlink()
     summary = collect_results(run.scenario_path, tmp_path / "results", tmp_path, expected_status=1)
-    assert summary["violations"][0] == f"host {host} has no result"
-    assert ("the promises were not checked" in summary["violations"]) == (host in ROUTER_HOSTS)
+    expected_violations = [f"host {host} has no result"]
+    if host in ROUTER_HOSTS:
+        expected_violations.append("the reports and record counts were not checked")
+    assert summary["violations"] == expected_violations
+    epoch = summary["epochs"][1]
+    assert epoch["true_flow_count"] > FLOW_COUNT / 4
+    assert epoch["timeline"]["saved"]["node_count"] == 12
+    assert (epoch["report_delay_seconds"] is None) == (host == OBSERVER_HOST)
+    assert summary["versions"]
 
 
 def test_truncated_result_is_rejected(run, tmp_path):

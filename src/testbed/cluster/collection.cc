@@ -58,6 +58,22 @@ std::map<std::string, HostResult> load_host_results(const RunPlan& plan,
   return results;
 }
 
+// Names each host that read other rows than the first one.
+std::vector<std::string> compare_row_revisions(std::span<const HostResult> hosts) {
+  std::vector<std::string> failures;
+  const HostResult* first_host = nullptr;
+  for (const HostResult& host : hosts) {
+    if (host.row_revisions.empty()) continue;
+    if (first_host == nullptr) first_host = &host;
+    const auto revision = std::ranges::mismatch(host.row_revisions, first_host->row_revisions).in1;
+    if (revision == host.row_revisions.end()) continue;
+    failures.push_back(
+        fmt::format("epoch {}: the stored rows changed between the checks of {} and {}",
+                    revision - host.row_revisions.begin() + 1, host.host, first_host->host));
+  }
+  return failures;
+}
+
 }  // namespace
 
 OracleOptions make_oracle_options(const Scenario& scenario, const TestbedOptions& options) {
@@ -71,7 +87,7 @@ OracleOptions make_oracle_options(const Scenario& scenario, const TestbedOptions
 }
 
 RunSummary summarize_run(const GroundTruth& truth, const TestbedOptions& options,
-                         std::vector<HostResult> hosts, bool is_checked) {
+                         std::vector<HostResult> hosts, bool is_complete) {
   RunSummary summary = {hosts.front().start_us, std::exchange(hosts.front().observations, {})};
   summary.observations.epochs.resize(truth.get_scenario().epoch_count);
   std::vector<PartResult> parts;
@@ -83,10 +99,9 @@ RunSummary summarize_run(const GroundTruth& truth, const TestbedOptions& options
       failures.push_back(hosts.size() > 1 ? host.host + ": " + failure : failure);
     }
   }
-  if (is_checked) {
-    summary.verdict = check_run(truth, summary.observations, parts,
-                                make_oracle_options(truth.get_scenario(), options));
-  }
+  const OracleOptions oracle_options = make_oracle_options(truth.get_scenario(), options);
+  summary.verdict = is_complete ? check_run(truth, summary.observations, parts, oracle_options)
+                                : sum_parts(parts, oracle_options);
   std::ranges::copy(failures, std::back_inserter(summary.verdict.violations));
   if (options.computes_offline_coverage) {
     summary.offline_results = compute_offline_results(truth, options);
@@ -99,36 +114,31 @@ void collect_run(TestbedOptions options, std::span<const std::string> directorie
   const RunPlan plan = load_run_plan(options.scenario_path);
   apply_run_plan(plan, options);
   std::map<std::string, HostResult> results = load_host_results(plan, directories);
-  const auto observer = std::ranges::find_if(
-      plan.hosts, [](const auto& host) { return host.assignment.is_observer; });
-  if (!results.contains(observer->name))
-    throw Error("the observer {} has no result", observer->name);
-  const std::vector<std::string> row_revisions = results.at(observer->name).row_revisions;
+  if (results.empty()) throw InputError("the directories contain no {}", kHostResultFileName);
 
-  // Whatever is missing, the summary still has the measurements of the other hosts.
+  // Whatever is missing, the summary still has what the other hosts found.
   std::vector<std::string> failures;
   std::vector<HostResult> hosts;
-  bool is_checked = !row_revisions.empty();
+  bool is_complete = true;
   for (const PlannedHost& host : plan.hosts) {
     const auto entry = results.find(host.name);
-    const bool has_result = entry != results.end();
-    if (host.assignment.part_count > 0 && !(has_result && entry->second.part)) is_checked = false;
-    if (!has_result) {
+    const bool has_rows = entry != results.end() && !entry->second.row_revisions.empty();
+    if (host.assignment.is_observer || host.assignment.part_count > 0) is_complete &= has_rows;
+    if (entry == results.end()) {
       failures.push_back(fmt::format("host {} has no result", host.name));
-      continue;
+    } else {
+      hosts.insert(host.assignment.is_observer ? hosts.begin() : hosts.end(),
+                   std::move(entry->second));
     }
-    const std::vector<std::string>& revisions = entry->second.row_revisions;
-    if (is_checked && !revisions.empty() && revisions != row_revisions) {
-      failures.push_back(fmt::format("the stored rows changed between the checks of {} and {}",
-                                     host.name, observer->name));
-    }
-    hosts.insert(host.assignment.is_observer ? hosts.begin() : hosts.end(),
-                 std::move(entry->second));
   }
-  if (!is_checked) failures.emplace_back("the promises were not checked");
+  // The first host's timelines and versions are used, and those that checked a part have them too.
+  std::ranges::stable_partition(
+      hosts, [](const HostResult& host) { return !host.observations.epochs.empty(); });
+  std::ranges::copy(compare_row_revisions(hosts), std::back_inserter(failures));
+  if (!is_complete) failures.emplace_back("the reports and record counts were not checked");
 
   const GroundTruth truth(load_run_scenario(options));
-  RunSummary summary = summarize_run(truth, options, std::move(hosts), is_checked);
+  RunSummary summary = summarize_run(truth, options, std::move(hosts), is_complete);
   std::vector<std::string>& violations = summary.verdict.violations;
   violations.insert(violations.begin(), failures.begin(), failures.end());
   const std::string path = fs::path(options.output_directory) / kSummaryFileName;

@@ -7,10 +7,10 @@ namespace flowstitch::testbed {
 
 OracleOptions make_oracle_options(const Scenario& scenario, const TestbedOptions& options);
 
-// The first of `hosts` must be the observer. Unless `is_checked`, the verdict has only the hosts'
-// failures. Otherwise the hosts must have the results of all parts.
+// With `is_complete`, the first of `hosts` must be the observer, and they must have all parts of
+// the sample. Otherwise the verdict has only the hosts' failures and the sums of their parts.
 RunSummary summarize_run(const GroundTruth& truth, const TestbedOptions& options,
-                         std::vector<HostResult> hosts, bool is_checked);
+                         std::vector<HostResult> hosts, bool is_complete);
 
 // Finds the result of every host of a prepared run under `directories`, writes summary.json and
 // prints the table. Throws InputError for invalid input, and Error if a promise was broken or a

@@ -14,7 +14,7 @@ struct HostResult {
   std::map<std::string, ProcessRole> node_roles;  // By the name that the API gives a node.
   std::vector<std::string> failures;              // Of processes and requests.
 
-  // Has the acknowledgements of this host's routers. Only an observer's has epochs and versions.
+  // Has the acknowledgements of this host's routers. Only an observer's has reports.
   Observations observations;
   std::optional<PartResult> part;
   std::vector<std::string> row_revisions;  // Of the rows that it read or counted, by epoch index.

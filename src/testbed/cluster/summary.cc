@@ -60,11 +60,7 @@ OrderedJson describe_verdict(const Scenario& scenario, const EpochVerdict& verdi
          {"reason", reason},
          {"flow_count", flow_count}});
   }
-  return {{"true_flow_count", verdict.true_flow_count},
-          {"missing_flow_count", verdict.missing_flow_count},
-          {"flood_flow_count", verdict.flood_flow_count},
-          {"missing_flood_flow_count", verdict.missing_flood_flow_count},
-          {"path_checked_flow_count", verdict.path_checked_flow_count},
+  return {{"path_checked_flow_count", verdict.path_checked_flow_count},
           {"ingress_only_flow_count", verdict.ingress_only_flow_count},
           {"merged_flow_count", verdict.merged_flow_count},
           {"record_count", verdict.record_count},
@@ -152,6 +148,13 @@ OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, 
                         compute_share(down_routers.size(), scenario.topology.get_router_count())}};
   epoch.update(describe_figures(summary.observations.epochs[index]));
   if (!summary.verdict.epochs.empty()) {
+    const FlowCounts& counts = summary.verdict.epochs[index];
+    epoch.update({{"true_flow_count", counts.true_flow_count},
+                  {"missing_flow_count", counts.missing_flow_count},
+                  {"flood_flow_count", counts.flood_flow_count},
+                  {"missing_flood_flow_count", counts.missing_flood_flow_count}});
+  }
+  if (summary.verdict.is_complete) {
     epoch.update(describe_verdict(scenario, summary.verdict.epochs[index]));
     const EpochVerdict& verdict = summary.verdict.epochs[index];
     epoch.update(describe_gaps(scenario, summary.observations.epochs[index], verdict));
@@ -332,7 +335,9 @@ std::string format_summary_table(const Scenario& scenario, const RunSummary& sum
     const EpochDelays delays = compute_delays(scenario, summary.observations, index);
     text += fmt::format(kRowFormat, index + 1, true_count,
                         format_flow_count(true_count - epoch.missing_flow_count, true_count),
-                        format_flow_count(epoch.ingress_only_flow_count, true_count),
+                        verdict.is_complete
+                            ? format_flow_count(epoch.ingress_only_flow_count, true_count)
+                            : "unknown",
                         format_delay(delays.complete_report), format_delay(delays.query));
   }
   if (!verdict.epochs.empty())

@@ -150,9 +150,9 @@ class TestbedRun {
 
   // For a host of a prepared run.
   void publish_host_result() {
-    if (!is_observer()) {
-      result_.observations.epochs.clear();
-      result_.observations.versions.clear();
+    // Only the observer received the reports when they were published.
+    for (ObservedEpoch& epoch : result_.observations.epochs) {
+      if (!is_observer()) epoch.reports.clear();
     }
     write_log_tails();
     write_cluster_file();
@@ -254,12 +254,12 @@ class TestbedRun {
     observations.saved_record_counts =
         event_log_.list_saved_batches(get_first_epoch(), scenario_.epoch_count);
     const ClusterReader reader(scenario_, deployment_, result_.start_us, assignment.part_index);
-    observations.epochs = monitor_->collect_epochs(truth_.get_routes());
     if (!is_observer() && assignment.part_count == 0) return;
-    if (!is_observer()) observations.epochs = reader.wait_for_reports(report_deadline_us_);
+    observations.epochs = is_observer() ? monitor_->collect_epochs(truth_.get_routes())
+                                        : reader.wait_for_reports(report_deadline_us_);
     observations.versions = reader.read_versions(launch_us_ - scenario_.epoch_us);
     if (!options_.skips_check) check_stable_rows(reader, assignment);
-    if (is_observer()) reader.read_timelines(observations.epochs);
+    reader.read_timelines(observations.epochs);
   }
 
   // Flows and records are separate requests, which agree only if no batch arrives between them.

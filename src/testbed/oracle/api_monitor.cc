@@ -229,7 +229,6 @@ std::optional<double> ApiMonitor::read_min_steady_coverage(ResultClient& client,
 std::vector<ObservedEpoch> ApiMonitor::collect_epochs(const RouteTimeline& routes) {
   stop_threads();
   std::vector<ObservedEpoch> results(epochs_.size());
-  if (!options_.observes_reports) return results;
   const int64_t deadline_us = get_time_us() + kByteCoverageTimeoutUs;
   const size_t collector_count = deployment_.collectors.size();
   run_tasks(epochs_.size(), {collector_count}, [&](size_t index, size_t /*thread_index*/) {

@@ -32,8 +32,8 @@ class ApiMonitor {
   // Whether every epoch has a settled report and has been queried.
   bool is_settled() const;
 
-  // Stops the polling and returns its results. Afterwards the last report of each epoch lists all
-  // paths to the checked egress routers, if a collector answers.
+  // Requires observes_reports. Stops the polling and returns its results. Afterwards the last
+  // report of each epoch lists all paths to the checked egress routers, if a collector answers.
   std::vector<ObservedEpoch> collect_epochs(const RouteTimeline& routes);
 
   // Responses that were neither valid nor a declared unavailability.

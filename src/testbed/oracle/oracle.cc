@@ -162,17 +162,14 @@ void check_record_counts(const Scenario& scenario, const Observations& observati
   }
 }
 
-EpochVerdict check_epoch(const GroundTruth& truth, const Observations& observations,
-                         std::span<const PartResult> parts, const OracleOptions& options,
-                         size_t epoch_index, Violations& violations) {
+void check_epoch(const GroundTruth& truth, const Observations& observations,
+                 std::span<const PartResult> parts, const OracleOptions& options,
+                 size_t epoch_index, EpochVerdict& verdict, Violations& violations) {
   const Scenario& scenario = truth.get_scenario();
   const ObservedEpoch& observed = observations.epochs[epoch_index];
-  EpochVerdict verdict;
-  verdict.sample_divisor = options.sample_divisor;
   std::vector<uint64_t> missing_flow_ids;
   for (const PartResult& part : parts) {
     const PartResult::EpochResult& result = part.epochs.at(epoch_index);
-    verdict.add_counts(result.counts);
     std::ranges::copy(result.missing_flow_ids, std::back_inserter(missing_flow_ids));
   }
   std::ranges::sort(missing_flow_ids);
@@ -189,7 +186,7 @@ EpochVerdict check_epoch(const GroundTruth& truth, const Observations& observati
   std::vector<PathTally> tallies =
       tally_paths(truth, epoch_index, sample, egresses, missing_flow_ids);
   check_reports(truth, epoch_index, observed.reports, tallies, verdict, violations);
-  if (!options.computes_table_space) return verdict;
+  if (!options.computes_table_space) return;
   if (!egresses.get_routers().empty()) {
     tallies = tally_paths(truth, epoch_index, sample, EgressSample(scenario, 0, epoch_index), {});
   }
@@ -197,7 +194,6 @@ EpochVerdict check_epoch(const GroundTruth& truth, const Observations& observati
       count_recordable_flows(group_flows_by_routers(truth, epoch_index, tallies), budgets);
   verdict.table_space_coverage =
       1 - compute_share(verdict.true_flow_count - recordable_count, verdict.true_flow_count);
-  return verdict;
 }
 
 // The sums over the whole run, for the flows that have an entry which satisfies `is_selected`.
@@ -283,22 +279,17 @@ PartResult check_part(const GroundTruth& truth, const Observations& observations
   return total;
 }
 
-RunVerdict check_run(const GroundTruth& truth, const Observations& observations,
-                     std::span<const PartResult> parts, const OracleOptions& options) {
-  RunVerdict run = {.epochs = std::vector<EpochVerdict>(truth.get_scenario().epoch_count)};
-  std::vector<std::vector<std::string>> epoch_violations(run.epochs.size());
-  run_epoch_tasks(truth, options, [&](size_t index) {
-    Violations violations = make_epoch_violations(index);
-    run.epochs[index] = check_epoch(truth, observations, parts, options, index, violations);
-    epoch_violations[index] = violations.get_messages();
-  });
+RunVerdict sum_parts(std::span<const PartResult> parts, const OracleOptions& options) {
+  RunVerdict run;
   int64_t merge_loss_byte_count = 0;
   for (const PartResult& part : parts) {
+    run.epochs.resize(part.epochs.size());
+    for (size_t index = 0; index < part.epochs.size(); ++index) {
+      run.epochs[index].sample_divisor = options.sample_divisor;
+      run.epochs[index].add_counts(part.epochs[index].counts);
+    }
     merge_loss_byte_count += part.merge_loss_byte_count;
     std::ranges::copy(part.violations, std::back_inserter(run.violations));
-  }
-  for (const std::vector<std::string>& violations : epoch_violations) {
-    std::ranges::copy(violations, std::back_inserter(run.violations));
   }
   uint64_t true_byte_count = 0;
   int64_t missing_byte_count = 0;
@@ -311,7 +302,24 @@ RunVerdict check_run(const GroundTruth& truth, const Observations& observations,
   }
   run.missing_byte_share = compute_share(missing_byte_count, true_byte_count);
   run.merge_loss_byte_share = compute_share(merge_loss_byte_count, true_byte_count);
-  if (true_byte_count > 0 && observations.saved_record_counts.empty()) {
+  return run;
+}
+
+RunVerdict check_run(const GroundTruth& truth, const Observations& observations,
+                     std::span<const PartResult> parts, const OracleOptions& options) {
+  RunVerdict run = sum_parts(parts, options);
+  run.is_complete = true;
+  std::vector<std::vector<std::string>> epoch_violations(run.epochs.size());
+  run_epoch_tasks(truth, options, [&](size_t index) {
+    Violations violations = make_epoch_violations(index);
+    check_epoch(truth, observations, parts, options, index, run.epochs.at(index), violations);
+    epoch_violations[index] = violations.get_messages();
+  });
+  for (const std::vector<std::string>& violations : epoch_violations) {
+    std::ranges::copy(violations, std::back_inserter(run.violations));
+  }
+  const auto has_traffic = [](const EpochVerdict& epoch) { return epoch.true_byte_count > 0; };
+  if (std::ranges::any_of(run.epochs, has_traffic) && observations.saved_record_counts.empty()) {
     run.violations.emplace_back("no batch was acknowledged");
   }
   return run;

@@ -72,6 +72,7 @@ struct EpochVerdict : FlowCounts {
 };
 
 struct RunVerdict {
+  bool is_complete = false;  // It is from check_run.
   std::vector<EpochVerdict> epochs;
   double worst_missing_flow_share = 0;
   double missing_byte_share = 0;
@@ -89,6 +90,9 @@ FlowSample select_sample_part(const OracleOptions& options, size_t part_index = 
 PartResult check_part(const GroundTruth& truth, const Observations& observations,
                       const EpochRowReader& read_rows, const OracleOptions& options,
                       FlowSample part);
+
+// The violations, FlowCounts and shares of some parts. It checks neither reports nor record counts.
+RunVerdict sum_parts(std::span<const PartResult> parts, const OracleOptions& options);
 
 // Adds the checks that need all flows: those of record counts and reports. `parts` must have
 // the result of every part of the sample.

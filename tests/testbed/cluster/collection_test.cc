@@ -53,7 +53,7 @@ class CollectionTest : public testing::Test {
       save_host_result(path, host);
       hosts.push_back(load_host_result(path));
     }
-    const RunSummary summary = summarize_run(truth_, options_, hosts, /*is_checked=*/true);
+    const RunSummary summary = summarize_run(truth_, options_, hosts, /*is_complete=*/true);
     std::string text;
     for (const std::string& violation : summary.verdict.violations) text += violation + '\n';
     return text;
