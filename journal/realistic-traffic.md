@@ -63,3 +63,16 @@ Two runs of 16 routers with all features and floods kept all five promises; the 
 budgets and a site's partition. The independent checker accepted the first. In the second it required
 two paths that mix old and new routes and were shortest in an earlier epoch, the case of
 [testbed-forwarding.md](testbed-forwarding.md#paths-that-are-shortest-at-another-time).
+
+The new traffic costs flows. The churn test's scenario (16 routers, two surges, a budget of 3,000)
+overflows a table in its first epoch. Percent missing in that epoch, in six runs each under a load of 75:
+
+| Traffic | Mean | Worst | Peak offered load |
+|---|--:|--:|--:|
+| Of 0.6.0 | 0.14 | 0.40 | 1.07 to 1.16 |
+| With connections, busy addresses and ports | 0.26 | 0.59 | 1.11 to 1.19 |
+| Also with bursts and drift | 0.53 | 0.96 | 1.11 to 1.24 |
+
+One further run of the last kind missed 1.02%, above that test's limit of 1%. The change of `generate`
+had changed the test's workload, so the test now removes the new keys and has its former scenario
+again. No test yet bounds the missing flows under bursts.
