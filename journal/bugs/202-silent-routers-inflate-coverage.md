@@ -34,3 +34,8 @@ silence is unknown, as is that of a router without any retained manifest.
 No fix exists for that remainder. A flow that enters and leaves at a silent router passes no other router, so the saved objects are the same
 for any number of them. The bounds allow for it, because the router's own path has coverage 0.
 `CompletenessTest.LocalFlowsThatBeginDuringASilenceCountAsMissing` shows it as an expected failure.
+
+## Third fix
+
+A dead site left `expected_coverage` near 100%. See [the journal of the claims](../claims-and-the-manifest-chain.md#a-dead-site-stated-100), and
+`PairWeightsTest.FlowsBehindASilentTransitRouterWeighThePairsOfSilentEdgeRouters`.
