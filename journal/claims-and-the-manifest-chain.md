@@ -72,7 +72,7 @@ simulation's profile `router-stops` loses such manifests, and its checker fails 
 - **Port manifests have no link.** They are written before the recovered epochs are closed, so they have no position in the chain.
 
 Seed 354 found a bug of mine. The chain is followed in the replica's own store, which held a manifest that the report's snapshot lacked. A router now counts as stopped only if
-the snapshot has all of its local manifests. 850 seeds of the profile pass.
+the snapshot has all of its local manifests. That seed and 450 new ones pass since then.
 
 Merge's count against the previous epoch, `has_all_manifests` and `has_delivered_all` are deleted. An index is built once its epoch is settled and has a routing history, which is
 about 1 s after the last arrival instead of 15 s. The timeouts stay, because a dead router states nothing: 1.5 s for merge, a quarter epoch for the index, ten epochs for a final report, and
