@@ -17,17 +17,13 @@ constexpr const char* kMergedBytesPath = "/v1/shard/merged-bytes";
 constexpr const char* kProtobufType = "application/x-protobuf";
 constexpr size_t kBatchesPerCountingThread = 256;
 
-uint64_t count_batch_bytes(MergedBatch& batch) {
-  const uint32_t record_count = batch.get_reader().get_record_count();
+uint64_t count_chunk_bytes(RowChunk& chunk) {
   uint64_t byte_count = 0;
-  std::vector<uint32_t> rows;
-  ValueBlock bytes;
-  for (uint32_t begin = 0; begin < record_count; begin += kBlockSize) {
-    batch.select_rows(begin, std::min(begin + kBlockSize, record_count), rows);
-    if (rows.empty()) continue;
-    batch.read_column(BatchColumn::kBytes, rows, bytes.data());
+  chunk.visit_blocks([&](RowSelection rows) {
+    ValueBlock bytes;
+    chunk.read_values(Field::kBytes, rows, bytes);
     byte_count = std::accumulate(bytes.begin(), bytes.begin() + rows.size(), byte_count);
-  }
+  });
   return byte_count;
 }
 
@@ -38,7 +34,7 @@ uint64_t count_shard_bytes(MergeService& merge_service, Epoch epoch) {
     const size_t thread_count = get_usable_core_count(1 + batch_count / kBatchesPerCountingThread);
     run_tasks(batch_count, {thread_count}, [&](size_t index, size_t /*thread_index*/) {
       merged->visit_batch(index, RowKind::kFlows,
-                          [&](MergedBatch& batch) { byte_count += count_batch_bytes(batch); });
+                          [&](RowChunk& chunk) { byte_count += count_chunk_bytes(chunk); });
     });
   }
   return byte_count;

@@ -91,14 +91,14 @@ class PostingSorter {
         if (!is_copied_[id]) slots_[slot_ends_[id]++] = batch_index;
       }
     }
-    const uint32_t record_count = batch.get_reader().get_record_count();
+    const uint32_t record_count = batch.get_row_count();
     std::vector<uint32_t> rows;
     std::array<ValueBlock, 2> entries;
     for (uint32_t begin = 0; begin < record_count; begin += kBlockSize) {
       rows.resize(std::min(kBlockSize, record_count - begin));
       std::iota(rows.begin(), rows.end(), begin);
-      batch.read_address_indexes(Endpoint::kSource, rows, entries[0].data());
-      batch.read_address_indexes(Endpoint::kDestination, rows, entries[1].data());
+      batch.read_values(Field::kSrcAddr, rows, entries[0]);
+      batch.read_values(Field::kDstAddr, rows, entries[1]);
       std::erase_if(rows, [&](uint32_t row) {
         return !(is_entry_copied[0][entries[0][row - begin]] |
                  is_entry_copied[1][entries[1][row - begin]]);
@@ -144,7 +144,8 @@ class PostingSorter {
   static void visit_records(MergedBatch& batch, const std::vector<uint32_t>& rows, Visitor visit) {
     std::vector<uint32_t> flow_rows = rows;
     batch.remove_secondary_rows(flow_rows);
-    const auto flows = flow_rows.empty() ? std::span<const FlowRow>() : batch.read_rows(flow_rows);
+    const auto flows =
+        flow_rows.empty() ? std::span<const FlowRow>() : batch.read_rows(flow_rows, {});
     for (size_t flow_index = 0; const uint32_t row : rows) {
       const bool is_flow = flow_index < flow_rows.size() && flow_rows[flow_index] == row;
       visit(row, is_flow ? &flows[flow_index++] : nullptr);

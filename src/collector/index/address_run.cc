@@ -16,7 +16,7 @@ struct DictionaryEntryTotals {
 // By Endpoint and dictionary index.
 std::array<std::vector<DictionaryEntryTotals>, 2> sum_by_dictionary_entry(MergedBatch& batch) {
   std::array<std::vector<DictionaryEntryTotals>, 2> sums;
-  const uint32_t record_count = batch.get_reader().get_record_count();
+  const uint32_t record_count = batch.get_row_count();
   std::vector<uint32_t> flow_rows;
   std::vector<uint32_t> all_rows;
   std::array<ValueBlock, 3> columns;
@@ -27,13 +27,13 @@ std::array<std::vector<DictionaryEntryTotals>, 2> sum_by_dictionary_entry(Merged
     for (uint32_t row = begin; row < end; ++row) all_rows[row - begin] = row;
     batch.select_rows(begin, end, flow_rows);
     if (!flow_rows.empty()) {
-      batch.read_column(BatchColumn::kPackets, flow_rows, packets.data());
-      batch.read_column(BatchColumn::kBytes, flow_rows, bytes.data());
+      batch.read_values(Field::kPackets, flow_rows, packets);
+      batch.read_values(Field::kBytes, flow_rows, bytes);
     }
     for (const Endpoint endpoint : kEndpoints) {
       std::vector<DictionaryEntryTotals>& entries = sums[static_cast<size_t>(endpoint)];
       entries.resize(batch.get_dictionary(endpoint).get_size());
-      batch.read_address_indexes(endpoint, all_rows, indexes.data());
+      batch.read_values(get_address_field(endpoint), all_rows, indexes);
       for (uint32_t row = begin; row < end; ++row) ++entries[indexes[row - begin]].record_count;
       for (size_t index = 0; index < flow_rows.size(); ++index) {
         entries[indexes[flow_rows[index] - begin]].totals += {1, packets[index], bytes[index]};

@@ -21,14 +21,14 @@ void sum_group_totals(const SortKey& /*key*/, std::span<const std::string_view> 
 
 class FlowRollupBuilder {
  public:
-  void add_rows(MergedBatch& batch, RowSelection rows) {
-    std::array<ValueBlock, 4> columns;
-    auto& [protocols, packets, bytes, values] = columns;
-    batch.read_column(BatchColumn::kProtocol, rows, protocols.data());
-    batch.read_column(BatchColumn::kPackets, rows, packets.data());
-    batch.read_column(BatchColumn::kBytes, rows, bytes.data());
+  void add_rows(RowChunk& chunk, RowSelection rows) {
+    std::array<ValueBlock, 6> columns;
+    auto& [protocols, packets, bytes, values, previous_hops, next_hops] = columns;
+    chunk.read_values(Field::kProtocol, rows, protocols);
+    chunk.read_values(Field::kPackets, rows, packets);
+    chunk.read_values(Field::kBytes, rows, bytes);
     for (ProtocolTable& table : protocol_tables_) {
-      batch.read_column(table.column, rows, values.data());
+      chunk.read_values(table.field, rows, values);
       for (size_t index = 0; index < rows.size(); ++index) {
         std::vector<GroupTotals>& totals = table.totals[static_cast<uint8_t>(protocols[index])];
         const size_t value = static_cast<uint16_t>(values[index]);
@@ -36,10 +36,14 @@ class FlowRollupBuilder {
         totals[value] += {1, packets[index], bytes[index]};
       }
     }
-    batch.read_column(BatchColumn::kHops, rows, values.data());
-    const RouterId router = batch.get_reader().get_info().router;
+    chunk.read_values(Field::kRouter, rows, values);
+    chunk.read_values(Field::kPrevious, rows, previous_hops);
+    chunk.read_values(Field::kNext, rows, next_hops);
     for (size_t index = 0; index < rows.size(); ++index) {
-      contexts_[unpack_hops(router, values[index]).pack()] += {1, packets[index], bytes[index]};
+      const Context context{.previous = static_cast<RouterId>(previous_hops[index]),
+                            .router = static_cast<RouterId>(values[index]),
+                            .next = static_cast<RouterId>(next_hops[index])};
+      contexts_[context.pack()] += {1, packets[index], bytes[index]};
     }
   }
 
@@ -71,14 +75,13 @@ class FlowRollupBuilder {
  private:
   struct ProtocolTable {
     TableId id;
-    BatchColumn column;
-    std::array<std::vector<GroupTotals>, 256> totals;  // By protocol and the value in `column`.
+    Field field;
+    std::array<std::vector<GroupTotals>, 256> totals;  // By protocol and the value in `field`.
   };
 
-  std::array<ProtocolTable, 3> protocol_tables_ = {
-      {{TableId::kProtocols, BatchColumn::kTcpFlags},
-       {TableId::kSourcePorts, BatchColumn::kSourcePort},
-       {TableId::kDestinationPorts, BatchColumn::kDestinationPort}}};
+  std::array<ProtocolTable, 3> protocol_tables_ = {{{TableId::kProtocols, Field::kTcpFlags},
+                                                    {TableId::kSourcePorts, Field::kSrcPort},
+                                                    {TableId::kDestinationPorts, Field::kDstPort}}};
   absl::flat_hash_map<uint64_t, GroupTotals> contexts_;  // By Context::pack.
 };
 
@@ -101,15 +104,10 @@ GroupTotals decode_group_totals(std::string_view value) {
 void write_flow_rollup(const MergedEpoch& epoch, const std::stop_token& stop,
                        SortedFileWriter& writer) {
   FlowRollupBuilder builder;
-  std::vector<uint32_t> rows;
   for (size_t index = 0; index < epoch.get_batch_count(); ++index) {
     check_not_cancelled(stop);
-    epoch.visit_batch(index, RowKind::kFlows, [&](MergedBatch& batch) {
-      const uint32_t record_count = batch.get_reader().get_record_count();
-      for (uint32_t begin = 0; begin < record_count; begin += kBlockSize) {
-        batch.select_rows(begin, std::min(begin + kBlockSize, record_count), rows);
-        if (!rows.empty()) builder.add_rows(batch, rows);
-      }
+    epoch.visit_batch(index, RowKind::kFlows, [&](RowChunk& chunk) {
+      chunk.visit_blocks([&](RowSelection rows) { builder.add_rows(chunk, rows); });
     });
   }
   builder.write_tables(epoch.get_epoch(), writer);

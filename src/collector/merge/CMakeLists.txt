@@ -1,3 +1,3 @@
-add_module(MODULES collector/delivery collector/history collector/pipeline common/batch
+add_module(MODULES collector/delivery collector/history collector/pipeline collector/rows
            PACKAGES libxxhash absl_flat_hash_map
            TEST_MODULES common/config router/sampling)

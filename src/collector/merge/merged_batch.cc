@@ -3,6 +3,9 @@
 #include <algorithm>
 #include <numeric>
 
+#include "common/base/invariant.h"
+#include "common/batch/binary_search.h"
+
 namespace flowstitch::collector {
 namespace {
 
@@ -23,6 +26,43 @@ void read_run_indexes(RankBitmap runs, RowSelection rows, uint64_t* output) {
       bits >>= 1;
     }
   }
+}
+
+BatchColumn get_stored_column(Field field) {
+  constexpr std::pair<Field, BatchColumn> kColumns[] = {
+      {Field::kBytes, BatchColumn::kBytes},        {Field::kPackets, BatchColumn::kPackets},
+      {Field::kSrcPort, BatchColumn::kSourcePort}, {Field::kDstPort, BatchColumn::kDestinationPort},
+      {Field::kProtocol, BatchColumn::kProtocol},  {Field::kTcpFlags, BatchColumn::kTcpFlags},
+      {Field::kVersion, BatchColumn::kVersion},    {Field::kFirstUs, BatchColumn::kFirstUs}};
+  const auto* entry = std::ranges::find(kColumns, field, &std::pair<Field, BatchColumn>::first);
+  CHECK_INVARIANT(entry != std::end(kColumns), "{} is not stored", get_field_name(field));
+  return entry->second;
+}
+
+// Appends the rows in [begin, end) whose source is accepted. Each source is one run of rows.
+void find_rows_by_source(const BatchReader& reader, std::span<const uint8_t> matches,
+                         uint32_t begin, uint32_t end, std::vector<uint32_t>& rows) {
+  const std::string_view is_accepted(
+      reinterpret_cast<const char*>(matches.data()),
+      std::min<size_t>(matches.size(), reader.get_source_index(end - 1) + 1));
+  for (uint32_t row = begin; row < end;) {
+    const size_t source = is_accepted.find('\1', reader.get_source_index(row));
+    if (source == std::string_view::npos) return;
+    const auto is_before = [&](uint32_t other) { return reader.get_source_index(other) < source; };
+    if (is_before(row)) row = find_partition_point(row, end - 1, is_before);
+    rows.push_back(row++);
+  }
+}
+
+// The large columns that only `unused_fields` need.
+bool is_unused_column(BatchColumn column, std::span<const Field> unused_fields) {
+  const auto are_unused = [&](Field first, Field second) {
+    return std::ranges::count(unused_fields, first) > 0 &&
+           std::ranges::count(unused_fields, second) > 0;
+  };
+  if (column == BatchColumn::kHops) return are_unused(Field::kPrevious, Field::kNext);
+  return (column == BatchColumn::kFirstUs || column == BatchColumn::kDurationUs) &&
+         are_unused(Field::kFirstUs, Field::kLastUs);
 }
 
 }  // namespace
@@ -58,15 +98,62 @@ void MergedBatch::select_rows(uint32_t begin, uint32_t end, std::vector<uint32_t
   }
 }
 
+std::optional<uint64_t> MergedBatch::find_constant(Field field) const {
+  if (field == Field::kEpoch) return reader_.get_info().epoch;
+  if (field == Field::kRouter) return reader_.get_info().router;
+  return std::nullopt;
+}
+
+void MergedBatch::select_rows_by_address(const EndpointMatches& matches, uint32_t begin,
+                                         uint32_t end, std::vector<uint32_t>& rows) {
+  rows.clear();
+  if (!matches[0].empty()) find_rows_by_source(reader_, matches[0], begin, end, rows);
+  if (const std::span<const uint8_t> is_accepted = matches[1]; !is_accepted.empty()) {
+    const auto source_match_count = std::ssize(rows);
+    ValueBlock indexes;
+    reader_.get_column(BatchColumn::kDestinationIndex)
+        .read_range(begin, end - begin, indexes.data());
+    for (uint32_t offset = 0; offset < end - begin; ++offset) {
+      if (indexes[offset] < is_accepted.size() && is_accepted[indexes[offset]])
+        rows.push_back(begin + offset);
+    }
+    std::inplace_merge(rows.begin(), rows.begin() + source_match_count, rows.end());
+    rows.erase(std::unique(rows.begin(), rows.end()), rows.end());
+  }
+  remove_secondary_rows(rows);
+}
+
 void MergedBatch::remove_secondary_rows(std::vector<uint32_t>& rows) {
   if (kind_ != RowKind::kFlows || rows.empty() || get_overlay() == nullptr) return;
   std::erase_if(rows, [&](uint32_t row) { return !overlay_->get_flow_rows().get_bit(row); });
 }
 
-void MergedBatch::read_column(BatchColumn column, RowSelection rows, uint64_t* output) {
-  reader_.get_column(column).read_selection(rows, output);
+void MergedBatch::read_column(BatchColumn column, RowSelection rows, ValueBlock& values) {
+  reader_.get_column(column).read_selection(rows, values.data());
   if (kind_ == RowKind::kFlows && get_overlay() != nullptr) {
-    overlay_->apply_overrides(column, rows, output);
+    overlay_->apply_overrides(column, rows, values.data());
+  }
+}
+
+void MergedBatch::read_values(Field field, RowSelection rows, ValueBlock& values) {
+  const std::span<uint64_t> output(values.data(), rows.size());
+  if (const auto constant = find_constant(field)) {
+    std::ranges::fill(output, *constant);
+  } else if (is_address_field(field)) {
+    read_address_indexes(get_endpoint(field), rows, values.data());
+  } else if (is_router_field(field)) {
+    read_column(BatchColumn::kHops, rows, values);
+    for (const RouterId router = reader_.get_info().router; uint64_t & value : output) {
+      const Context context = unpack_hops(router, value);
+      value = field == Field::kPrevious ? context.previous : context.next;
+    }
+  } else if (field == Field::kLastUs) {
+    ValueBlock durations_us;
+    read_column(BatchColumn::kDurationUs, rows, durations_us);
+    read_column(BatchColumn::kFirstUs, rows, values);
+    std::ranges::transform(output, durations_us, output.begin(), std::plus());
+  } else {
+    read_column(get_stored_column(field), rows, values);
   }
 }
 
@@ -116,7 +203,7 @@ void MergedBatch::apply_states(RowSelection rows) {
 }
 
 std::span<const FlowRow> MergedBatch::read_rows(RowSelection rows,
-                                                std::span<const BatchColumn> skipped_columns) {
+                                                std::span<const Field> unused_fields) {
   rows_.resize(rows.size());
   std::vector<NumericAddress> sources(rows.size());
   std::vector<NumericAddress> destinations(rows.size());
@@ -126,10 +213,10 @@ std::span<const FlowRow> MergedBatch::read_rows(RowSelection rows,
   for (auto index = static_cast<size_t>(BatchColumn::kSourcePort); index < columns.size();
        ++index) {
     const auto column = static_cast<BatchColumn>(index);
-    if (std::ranges::count(skipped_columns, column) > 0) {
+    if (is_unused_column(column, unused_fields)) {
       std::fill_n(columns[index].begin(), rows.size(), 0);
     } else {
-      read_column(column, rows, columns[index].data());
+      read_column(column, rows, columns[index]);
     }
   }
   const BatchInfo& info = reader_.get_info();

@@ -5,43 +5,38 @@
 #include <vector>
 
 #include "collector/merge/batch_overlay.h"
+#include "collector/rows/row_chunk.h"
 #include "common/batch/batch_reader.h"
-#include "common/flow/flow_row.h"
 
 namespace flowstitch::collector {
 
-enum class Endpoint { kSource, kDestination };
-inline constexpr std::array kEndpoints = {Endpoint::kSource, Endpoint::kDestination};
-
-// A batch with its overlay, read column by column as either merged flows or records. Not
-// thread-safe. Every function may throw CorruptDataError.
-class MergedBatch {
+// A batch with its overlay, as either merged flows or records.
+class MergedBatch final : public RowChunk {
  public:
   MergedBatch(const BatchReader& reader, const SectionReader& overlay_file, size_t overlay_section,
               RowKind kind);
 
-  const BatchReader& get_reader() const { return reader_; }
-  const AddressDictionary& get_dictionary(Endpoint endpoint) const {
+  uint32_t get_row_count() const override { return reader_.get_record_count(); }
+  std::optional<uint64_t> find_constant(Field field) const override;
+  const AddressDictionary& get_dictionary(Endpoint endpoint) const override {
     return endpoint == Endpoint::kSource ? reader_.get_sources() : reader_.get_destinations();
   }
+  void select_rows(uint32_t begin, uint32_t end, std::vector<uint32_t>& rows) override;
+  void select_rows_by_address(const EndpointMatches& matches, uint32_t begin, uint32_t end,
+                              std::vector<uint32_t>& rows) override;
+  void read_values(Field field, RowSelection rows, ValueBlock& values) override;
+  void read_addresses(Endpoint endpoint, RowSelection rows, NumericAddress* output) override;
+  std::span<const FlowRow> read_rows(RowSelection rows,
+                                     std::span<const Field> unused_fields) override;
 
-  // Replaces `rows` with those in [begin, end) that are rows of this kind.
-  void select_rows(uint32_t begin, uint32_t end, std::vector<uint32_t>& rows);
   // For merged flows, removes the records that do not represent a flow.
   void remove_secondary_rows(std::vector<uint32_t>& rows);
-
-  // Each writes one element per selected row. An integer `output` needs room for kBlockSize.
-  void read_column(BatchColumn column, RowSelection rows, uint64_t* output);
-  void read_address_indexes(Endpoint endpoint, RowSelection rows, uint64_t* output) const;
-  void read_addresses(Endpoint endpoint, RowSelection rows, NumericAddress* output);
-  // The result is valid until the next call. The fields of `skipped_columns` are 0, which saves the
-  // verification of their sections.
-  std::span<const FlowRow> read_rows(RowSelection rows,
-                                     std::span<const BatchColumn> skipped_columns = {});
 
  private:
   // Null if merge changed nothing in this batch.
   const BatchOverlay* get_overlay();
+  void read_column(BatchColumn column, RowSelection rows, ValueBlock& values);
+  void read_address_indexes(Endpoint endpoint, RowSelection rows, uint64_t* output) const;
   void apply_states(RowSelection rows);
 
   BatchReader reader_;

@@ -24,14 +24,9 @@ void MergedEpoch::run_with_corruption_handler(const std::function<void()>& read_
 }
 
 void MergedEpoch::scan_rows(RowKind kind, const FlowRowHandler& handle_rows) const {
-  std::vector<uint32_t> rows;
   for (size_t batch_index = 0; batch_index < batches_.size(); ++batch_index) {
-    visit_batch(batch_index, kind, [&](MergedBatch& batch) {
-      const uint32_t record_count = batch.get_reader().get_record_count();
-      for (uint32_t begin = 0; begin < record_count; begin += kBlockSize) {
-        batch.select_rows(begin, std::min(begin + kBlockSize, record_count), rows);
-        if (!rows.empty()) handle_rows(batch.read_rows(rows));
-      }
+    visit_batch(batch_index, kind, [&](RowChunk& chunk) {
+      chunk.visit_blocks([&](RowSelection rows) { handle_rows(chunk.read_rows(rows, {})); });
     });
   }
 }

@@ -7,27 +7,21 @@
 namespace flowstitch::collector {
 namespace {
 
-// Of the large columns, those that the result does not show.
-std::vector<BatchColumn> list_unused_columns(const Query& query) {
-  const auto omits_fields = [&](std::initializer_list<Field> fields) {
-    return query.format != ResultFormat::kBinary &&
-           std::ranges::find_first_of(query.fields, fields) == query.fields.end();
-  };
-  std::vector<BatchColumn> columns;
-  if (omits_fields({Field::kFirstUs, Field::kLastUs})) {
-    columns = {BatchColumn::kFirstUs, BatchColumn::kDurationUs};
-  }
-  if (omits_fields({Field::kPrevious, Field::kNext, Field::kIngressRouters})) {
-    columns.push_back(BatchColumn::kHops);
-  }
-  return columns;
+std::vector<Field> list_unused_fields(const Query& query) {
+  if (query.format == ResultFormat::kBinary) return {};
+  const auto is_shown = [&](Field field) { return std::ranges::count(query.fields, field) > 0; };
+  std::vector<Field> fields = list_fields(kFlowField | kRecordField);
+  std::erase_if(fields, [&](Field field) {
+    return is_shown(field) || (is_router_field(field) && is_shown(Field::kIngressRouters));
+  });
+  return fields;
 }
 
 }  // namespace
 
 void stream_rows(const ClusterScanner& scanner, const ThreadRowHandler& handle_rows) {
   const Query& query = scanner.get_query();
-  const std::vector<BatchColumn> unused_columns = list_unused_columns(query);
+  const std::vector<Field> unused_fields = list_unused_fields(query);
   std::atomic<uint64_t> row_count = 0;
   const auto pass_rows = [&](std::span<const FlowRow> rows, size_t thread_index) {
     const uint64_t remaining_count =
@@ -37,7 +31,7 @@ void stream_rows(const ClusterScanner& scanner, const ThreadRowHandler& handle_r
   };
   scanner.stream_shards(
       [&](FieldReader& reader, RowSelection rows, size_t thread_index) {
-        return pass_rows(reader.get_batch().read_rows(rows, unused_columns), thread_index);
+        return pass_rows(reader.get_chunk().read_rows(rows, unused_fields), thread_index);
       },
       pass_rows);
 }
@@ -57,7 +51,7 @@ uint64_t find_top_rows(const ClusterScanner& scanner, TopRows& top_rows) {
     for (size_t index = 0; index < rows.size(); ++index) {
       if (order.get_rank(values[index]) >= min_rank) candidates.push_back(rows[index]);
     }
-    if (!candidates.empty()) add_rows(reader.get_batch().read_rows(candidates));
+    if (!candidates.empty()) add_rows(reader.get_chunk().read_rows(candidates, {}));
     return true;
   };
   const auto add_summary = [&](FrameType /*type*/, std::string_view summary) {

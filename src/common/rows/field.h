@@ -1,13 +1,16 @@
-// The fields of flows, records and groups.
+// The fields of flows, records and groups. A new one needs an enumerator and a row of kFields.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <string_view>
+#include <vector>
 
 #include "common/flow/flow_row.h"
 
 namespace flowstitch {
 
+// In the order of a result's columns.
 enum class Field {
   kEpoch,
   kSrcAddr,
@@ -26,10 +29,10 @@ enum class Field {
   kLastUs,
   kStatus,
   kIngressRouters,
-  // Records only.
   kMergedPackets,
   kMergedBytes,
-  // Flows only.
+  kSrcAs,
+  kDstAs,
   kUnprovenBytes,
   // Groups only.
   kFlows,
@@ -37,9 +40,6 @@ enum class Field {
   // Time series only.
   kStartUs,
   kDurationUs,
-  // These need an AS table.
-  kSrcAs,
-  kDstAs,
   // Filters only.
   kDurationMs,
   kPacketsPerSecond,
@@ -47,21 +47,12 @@ enum class Field {
   kBytesPerPacket,
 };
 
-constexpr bool is_address_field(Field field) {
-  return field == Field::kSrcAddr || field == Field::kDstAddr;
-}
+enum class FieldType { kNumber, kAsNumber, kAddress, kRouter, kTime, kText };
 
-constexpr bool is_as_field(Field field) { return field == Field::kSrcAs || field == Field::kDstAs; }
-
-constexpr bool is_router_field(Field field) {
-  return field == Field::kPrevious || field == Field::kRouter || field == Field::kNext;
-}
-
-constexpr bool is_time_field(Field field) {
-  return field == Field::kFirstUs || field == Field::kLastUs || field == Field::kStartUs;
-}
-
-std::string_view get_field_name(Field field);
+// Bits of FieldDefinition::uses.
+inline constexpr unsigned kFlowField = 1;
+inline constexpr unsigned kRecordField = 2;
+inline constexpr unsigned kGroupKeyField = 4;
 
 // The fields of a result that a FlowRow lacks.
 struct DerivedValues {
@@ -79,58 +70,49 @@ struct ResultRow {
   DerivedValues derived;
 };
 
-// 0 for addresses, kIngressRouters and the fields that only filters have.
-inline uint64_t get_field_value(Field field, const FlowRow& row, const DerivedValues& derived) {
-  switch (field) {
-    case Field::kEpoch:
-      return row.epoch;
-    case Field::kSrcPort:
-      return row.key.src_port;
-    case Field::kDstPort:
-      return row.key.dst_port;
-    case Field::kProtocol:
-      return row.key.protocol;
-    case Field::kTcpFlags:
-      return row.tcp_flags;
-    case Field::kPrevious:
-      return row.context.previous;
-    case Field::kRouter:
-      return row.context.router;
-    case Field::kNext:
-      return row.context.next;
-    case Field::kVersion:
-      return row.version;
-    case Field::kPackets:
-      return row.counters.packets;
-    case Field::kBytes:
-      return row.counters.bytes;
-    case Field::kFirstUs:
-      return row.counters.first_us;
-    case Field::kLastUs:
-      return row.counters.last_us;
-    case Field::kStatus:
-      return static_cast<uint64_t>(row.status);
-    case Field::kMergedPackets:
-      return row.merged_packets;
-    case Field::kMergedBytes:
-      return row.merged_bytes;
-    case Field::kUnprovenBytes:
-      return row.unproven_bytes;
-    case Field::kFlows:
-      return derived.flow_count;
-    case Field::kDistinct:
-      return derived.distinct_count;
-    case Field::kStartUs:
-      return derived.start_us;
-    case Field::kDurationUs:
-      return derived.duration_us;
-    case Field::kSrcAs:
-      return derived.src_as;
-    case Field::kDstAs:
-      return derived.dst_as;
-    default:
-      return 0;
-  }
+// For an address, the value is its IP version. It is 0 for a field that no row holds.
+struct FieldAccess {
+  uint64_t (*get_value)(const FlowRow&, const DerivedValues&);
+  void (*set_value)(uint64_t value, ResultRow&);
+  unsigned bit_count;
+};
+
+struct FieldDefinition {
+  Field field;
+  std::string_view name;
+  FieldType type;
+  unsigned uses;
+  unsigned table_width;  // In characters. 0 if the type or the name decides.
+  FieldAccess access;
+};
+
+inline constexpr size_t kFieldCount = static_cast<size_t>(Field::kBytesPerPacket) + 1;
+extern const std::array<FieldDefinition, kFieldCount> kFields;
+
+inline const FieldDefinition& get_definition(Field field) {
+  return kFields[static_cast<size_t>(field)];
 }
+
+inline std::string_view get_field_name(Field field) { return get_definition(field).name; }
+
+inline uint64_t get_field_value(Field field, const FlowRow& row, const DerivedValues& derived) {
+  return get_definition(field).access.get_value(row, derived);
+}
+
+inline bool is_address_field(Field field) {
+  return get_definition(field).type == FieldType::kAddress;
+}
+
+// These need an AS table.
+inline bool is_as_field(Field field) { return get_definition(field).type == FieldType::kAsNumber; }
+
+inline bool is_router_field(Field field) {
+  return get_definition(field).type == FieldType::kRouter;
+}
+
+inline bool is_time_field(Field field) { return get_definition(field).type == FieldType::kTime; }
+
+// The fields that have the bit `use`.
+std::vector<Field> list_fields(unsigned use);
 
 }  // namespace flowstitch

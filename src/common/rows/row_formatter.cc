@@ -29,9 +29,9 @@ char* write_text(std::string_view text, char* output) {
 char* pad_cell(Field field, size_t width, char* begin, char* end) {
   char* padded_end = std::max(end, begin + width);
   std::fill(end, padded_end, ' ');
-  const bool is_text = is_address_field(field) || is_router_field(field) || is_time_field(field) ||
-                       field == Field::kStatus || field == Field::kIngressRouters;
-  if (!is_text) std::rotate(begin, end, padded_end);
+  const FieldType type = get_definition(field).type;
+  if (type == FieldType::kNumber || type == FieldType::kAsNumber)
+    std::rotate(begin, end, padded_end);
   return padded_end;
 }
 
@@ -88,10 +88,7 @@ size_t RowFormatter::get_table_width(Field field) const {
     return std::string_view(has_length ? "255.255.255.254/31" : "255.255.255.255").size();
   }
   if (is_time_field(field)) return format_time(0).size();
-  constexpr size_t kByteCountWidth = 14;
-  constexpr size_t kCountWidth = 10;
-  if (field == Field::kBytes || field == Field::kMergedBytes) return kByteCountWidth;
-  return field == Field::kEpoch || field >= Field::kPackets ? kCountWidth : 0;
+  return get_definition(field).table_width;
 }
 
 const std::string& RowFormatter::get_router_text(uint64_t router) const {

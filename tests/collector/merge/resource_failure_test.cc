@@ -92,14 +92,14 @@ TEST_F(ResourceFailureTest, ScanSurvivesTheTruncationOfItsBatch) {
   const std::vector<uint32_t> rows{0};
   const auto read_bytes = [&](MergedBatch& merged) {
     ValueBlock values;
-    merged.read_column(BatchColumn::kBytes, rows, values.data());
+    merged.read_values(Field::kBytes, rows, values);
     return values[0];
   };
   const auto scan_batch = [&](MergedBatch& merged) {
     EXPECT_EQ(read_bytes(merged), 100);
     std::filesystem::resize_file(path, 0);
     EXPECT_EQ(read_bytes(merged), 100);
-    merged.read_rows(rows);  // Needs further sections.
+    merged.read_rows(rows, {});  // Needs further sections.
   };
   const MergedEpochPointer epoch = service.read_epochs(kMergedEpoch, kMergedEpoch).at(0);
   EXPECT_THROW(epoch->visit_batch(0, RowKind::kFlows, scan_batch), UnavailableError);

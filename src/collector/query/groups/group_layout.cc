@@ -6,37 +6,6 @@
 namespace flowstitch::collector {
 namespace {
 
-void set_field_value(Field field, uint64_t value, ResultRow& result) {
-  FlowRow& row = result.row;
-  const auto assign_to = [&]<typename Value>(Value& target) { target = static_cast<Value>(value); };
-  switch (field) {
-    case Field::kEpoch:
-      return assign_to(row.epoch);
-    case Field::kSrcPort:
-      return assign_to(row.key.src_port);
-    case Field::kDstPort:
-      return assign_to(row.key.dst_port);
-    case Field::kProtocol:
-      return assign_to(row.key.protocol);
-    case Field::kTcpFlags:
-      return assign_to(row.tcp_flags);
-    case Field::kPrevious:
-      return assign_to(row.context.previous);
-    case Field::kRouter:
-      return assign_to(row.context.router);
-    case Field::kNext:
-      return assign_to(row.context.next);
-    case Field::kVersion:
-      return assign_to(row.version);
-    case Field::kSrcAs:
-      return assign_to(result.derived.src_as);
-    case Field::kDstAs:
-      return assign_to(result.derived.dst_as);
-    default:
-      return assign_to(row.key.ip_version);
-  }
-}
-
 GroupTotals sum_rows(FieldReader& reader, RowSelection rows) {
   const auto sum_field = [&](Field field) {
     ValueBlock values;
@@ -48,9 +17,9 @@ GroupTotals sum_rows(FieldReader& reader, RowSelection rows) {
 
 }  // namespace
 
+// Shards of different releases exchange entries, so these widths are fixed.
 unsigned get_key_width(Field field) {
-  if (field == Field::kEpoch) return 64;
-  return field == Field::kVersion || is_as_field(field) ? 32 : 16;
+  return std::max(get_definition(field).access.bit_count, 16U);
 }
 
 GroupLayout::GroupLayout(Grouping grouping, uint64_t hash_seed)
@@ -102,7 +71,10 @@ void GroupLayout::complete_entry(const GroupTotals& totals, uint64_t* entry) con
 
 size_t GroupLayout::find_runs(FieldReader& reader, RowSelection rows, uint32_t* first_rows,
                               GroupTotals* totals_before) const {
-  if (std::ranges::all_of(grouping_.keys, is_constant_in_batch, &KeyField::field)) {
+  const auto is_constant = [&](const KeyField& key) {
+    return reader.get_chunk().find_constant(key.field).has_value();
+  };
+  if (std::ranges::all_of(grouping_.keys, is_constant)) {
     first_rows[0] = rows[0];
     totals_before[0] = {};
     totals_before[1] = sum_rows(reader, rows);
@@ -110,7 +82,7 @@ size_t GroupLayout::find_runs(FieldReader& reader, RowSelection rows, uint32_t* 
   }
   std::array<bool, kBlockSize> is_run_start{true};
   for (const KeyField& key : grouping_.keys) {
-    if (is_constant_in_batch(key.field)) continue;
+    if (is_constant(key)) continue;
     ValueBlock values;
     reader.read_values(key.field, rows, values);
     for (size_t index = 1; index < rows.size(); ++index) {
@@ -171,7 +143,8 @@ void GroupLayout::append_entry(std::span<const KeyValue> key, const GroupTotals&
 ResultRow GroupLayout::make_result_row(const uint64_t* entry) const {
   ResultRow result{{.counters = {entry[kPacketsWord], entry[kBytesWord]}}, {entry[kFlowCountWord]}};
   for (const auto& [key, word, shift, width, address_word] : positions_) {
-    set_field_value(key.field, entry[word] >> shift & get_width_mask(width), result);
+    get_definition(key.field).access.set_value(entry[word] >> shift & get_width_mask(width),
+                                               result);
     if (!is_address_field(key.field)) continue;
     const NumericAddress address{.high = entry[address_word], .low = entry[address_word + 1]};
     (key.field == Field::kSrcAddr ? result.row.key.src_addr : result.row.key.dst_addr) =

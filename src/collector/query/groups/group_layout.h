@@ -56,7 +56,7 @@ class GroupLayout {
 // The bits that `field` occupies in an entry, apart from those of an address.
 unsigned get_key_width(Field field);
 
-// Whether all rows of a batch have the same value.
+// Whether all rows of a batch have the same value, so that grouping by `field` is cheap.
 constexpr bool is_constant_in_batch(Field field) {
   return field == Field::kEpoch || field == Field::kRouter;
 }

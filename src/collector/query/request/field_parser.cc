@@ -15,10 +15,8 @@ namespace {
 constexpr uint32_t kDefaultIpv6GroupLength = 64;
 
 KeyField parse_key_field(const std::string& parameter, const std::string& text) {
-  std::vector<Field> key_fields = list_fields_through(Field::kVersion);
-  key_fields.insert(key_fields.end(), {Field::kSrcAs, Field::kDstAs});
   const std::vector<std::string> parts = absl::StrSplit(text, '/');
-  const Field field = parse_field(parameter, parts[0], key_fields);
+  const Field field = parse_field(parameter, parts[0], list_fields(kGroupKeyField));
   if (parts.size() == 1) return {field};
   const std::optional<uint32_t> ipv4_length = try_parse_prefix_length(parts[1], 4);
   const std::optional<uint32_t> ipv6_length =
@@ -33,14 +31,6 @@ KeyField parse_key_field(const std::string& parameter, const std::string& text) 
 }
 
 }  // namespace
-
-std::vector<Field> list_fields_through(Field last) {
-  std::vector<Field> fields;
-  for (int index = 0; index <= static_cast<int>(last); ++index) {
-    fields.push_back(static_cast<Field>(index));
-  }
-  return fields;
-}
 
 Field parse_field(const std::string& parameter, const std::string& text,
                   const std::vector<Field>& allowed_fields) {

@@ -9,9 +9,6 @@
 
 namespace flowstitch::collector {
 
-// The fields from the first one to `last`.
-std::vector<Field> list_fields_through(Field last);
-
 // `parameter` names the source of `text` in an error message.
 Field parse_field(const std::string& parameter, const std::string& text,
                   const std::vector<Field>& allowed_fields);

@@ -150,10 +150,9 @@ void parse_page(const ApiRequest& request, Query& query) {
 
 std::vector<Field> list_result_fields(const Query& query) {
   if (!query.has_groups()) {
-    std::vector<Field> fields = list_fields_through(
-        query.source.kind == RowKind::kFlows ? Field::kIngressRouters : Field::kMergedBytes);
-    if (query.source.as_table) fields.insert(fields.end(), {Field::kSrcAs, Field::kDstAs});
-    if (query.source.kind == RowKind::kFlows) fields.push_back(Field::kUnprovenBytes);
+    std::vector<Field> fields =
+        list_fields(query.source.kind == RowKind::kFlows ? kFlowField : kRecordField);
+    if (!query.source.as_table) std::erase_if(fields, is_as_field);
     return fields;
   }
   std::vector<Field> fields;

@@ -2,30 +2,12 @@
 
 #include <algorithm>
 
-#include "common/base/invariant.h"
-
 namespace flowstitch::collector {
 namespace {
 
 // From this many selected rows in a block, converting a whole dictionary beats random access.
 constexpr size_t kMinRowCountForFullConversion = kBlockSize / 8;
 constexpr uint64_t kMillisecondsPerSecond = 1000;
-
-Endpoint get_endpoint(Field field) {
-  return field == Field::kSrcAddr || field == Field::kSrcAs ? Endpoint::kSource
-                                                            : Endpoint::kDestination;
-}
-
-BatchColumn get_stored_column(Field field) {
-  constexpr std::pair<Field, BatchColumn> kColumns[] = {
-      {Field::kBytes, BatchColumn::kBytes},        {Field::kPackets, BatchColumn::kPackets},
-      {Field::kSrcPort, BatchColumn::kSourcePort}, {Field::kDstPort, BatchColumn::kDestinationPort},
-      {Field::kProtocol, BatchColumn::kProtocol},  {Field::kTcpFlags, BatchColumn::kTcpFlags},
-      {Field::kVersion, BatchColumn::kVersion},    {Field::kFirstUs, BatchColumn::kFirstUs}};
-  const auto* entry = std::ranges::find(kColumns, field, &std::pair<Field, BatchColumn>::first);
-  CHECK_INVARIANT(entry != std::end(kColumns), "{} is not stored", get_field_name(field));
-  return entry->second;
-}
 
 }  // namespace
 
@@ -44,9 +26,9 @@ void clear_host_bits(const PrefixLengths& lengths, std::span<NumericAddress> add
 template <typename Converter>
 void FieldReader::convert_addresses(Endpoint endpoint, RowSelection rows, Converter convert,
                                     std::vector<uint64_t>& cache, ValueBlock& values) {
-  batch_.read_address_indexes(endpoint, rows, values.data());
+  chunk_.read_values(get_address_field(endpoint), rows, values);
   if (cache.empty()) {
-    const AddressDictionary& dictionary = batch_.get_dictionary(endpoint);
+    const AddressDictionary& dictionary = chunk_.get_dictionary(endpoint);
     if (rows.size() < kMinRowCountForFullConversion) {
       std::array<NumericAddress, kMinRowCountForFullConversion> addresses;
       dictionary.gather_addresses({values.data(), rows.size()}, addresses.data());
@@ -67,9 +49,9 @@ void FieldReader::convert_addresses(Endpoint endpoint, RowSelection rows, Conver
 void FieldReader::read_duration_ms(RowSelection rows, ValueBlock& values) {
   ValueBlock first_us;
   read_values(Field::kFirstUs, rows, first_us);
-  batch_.read_column(BatchColumn::kDurationUs, rows, values.data());
+  read_values(Field::kLastUs, rows, values);
   for (size_t index = 0; index < rows.size(); ++index) {
-    values[index] = (first_us[index] % kMillisecondUs + values[index]) / kMillisecondUs;
+    values[index] = values[index] / kMillisecondUs - first_us[index] / kMillisecondUs;
   }
 }
 
@@ -84,31 +66,7 @@ void FieldReader::read_ratio(Field dividend, uint64_t factor, Field divisor, Row
 }
 
 void FieldReader::read_values(Field field, RowSelection rows, ValueBlock& values) {
-  const BatchInfo& info = batch_.get_reader().get_info();
-  const std::span<uint64_t> output(values.data(), rows.size());
   switch (field) {
-    case Field::kSrcAddr:
-    case Field::kDstAddr:
-      return batch_.read_address_indexes(get_endpoint(field), rows, values.data());
-    case Field::kEpoch:
-    case Field::kRouter:
-      std::ranges::fill(output, field == Field::kEpoch ? info.epoch : info.router);
-      return;
-    case Field::kPrevious:
-    case Field::kNext:
-      batch_.read_column(BatchColumn::kHops, rows, values.data());
-      for (uint64_t& value : output) {
-        const Context context = unpack_hops(info.router, value);
-        value = field == Field::kPrevious ? context.previous : context.next;
-      }
-      return;
-    case Field::kLastUs: {
-      ValueBlock durations_us;
-      batch_.read_column(BatchColumn::kDurationUs, rows, durations_us.data());
-      read_values(Field::kFirstUs, rows, values);
-      std::ranges::transform(output, durations_us, output.begin(), std::plus());
-      return;
-    }
     case Field::kSrcAs:
     case Field::kDstAs: {
       const auto find_numbers = [&](std::span<NumericAddress> addresses, uint64_t* numbers) {
@@ -128,19 +86,19 @@ void FieldReader::read_values(Field field, RowSelection rows, ValueBlock& values
     case Field::kBytesPerPacket:
       return read_ratio(Field::kBytes, 1, Field::kPackets, rows, values);
     default:
-      return batch_.read_column(get_stored_column(field), rows, values.data());
+      return chunk_.read_values(field, rows, values);
   }
 }
 
 void FieldReader::read_key_values(const KeyField& key, RowSelection rows, ValueBlock& values) {
-  if (key.epoch_step == 1) return read_values(key.field, rows, values);
-  const Epoch epoch = batch_.get_reader().get_info().epoch;
-  std::fill_n(values.begin(), rows.size(), epoch - epoch % key.epoch_step);
+  read_values(key.field, rows, values);
+  if (key.epoch_step == 1) return;
+  for (uint64_t& epoch : std::span(values).first(rows.size())) epoch -= epoch % key.epoch_step;
 }
 
 void FieldReader::read_key_addresses(const KeyField& key, RowSelection rows,
                                      AddressBlock& addresses) {
-  batch_.read_addresses(get_endpoint(key.field), rows, addresses.data());
+  chunk_.read_addresses(get_endpoint(key.field), rows, addresses.data());
   clear_host_bits(key.prefix_lengths, {addresses.data(), rows.size()});
 }
 

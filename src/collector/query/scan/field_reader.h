@@ -3,7 +3,7 @@
 #include <array>
 #include <vector>
 
-#include "collector/merge/merged_batch.h"
+#include "collector/rows/row_chunk.h"
 #include "common/address_list/as_table.h"
 #include "common/protocol/object_store.h"
 #include "common/rows/field.h"
@@ -30,17 +30,17 @@ using AddressBlock = std::array<NumericAddress, kBlockSize>;
 
 void clear_host_bits(const PrefixLengths& lengths, std::span<NumericAddress> addresses);
 
-// Decodes the stored and the derived fields of one batch. Not thread-safe. Each function writes one
+// Decodes the stored and the derived fields of one chunk. Not thread-safe. Each function writes one
 // element per selected row, and may throw CorruptDataError.
 class FieldReader {
  public:
   // `snapshot` may be null unless get_snapshot is called, and `as_table` unless an AS field is
   // read.
-  FieldReader(MergedBatch& batch, const EpochSnapshot* snapshot, const AsTable* as_table)
-      : batch_(batch), snapshot_(snapshot), as_table_(as_table) {}
+  FieldReader(RowChunk& chunk, const EpochSnapshot* snapshot, const AsTable* as_table)
+      : chunk_(chunk), snapshot_(snapshot), as_table_(as_table) {}
 
-  MergedBatch& get_batch() const { return batch_; }
-  // All objects of the batch's epoch.
+  RowChunk& get_chunk() const { return chunk_; }
+  // All objects of the chunk's epoch, which is then only one.
   const EpochSnapshot& get_snapshot() const { return *snapshot_; }
 
   // For an address, the values are indexes into its dictionary.
@@ -61,7 +61,7 @@ class FieldReader {
   void read_ratio(Field dividend, uint64_t factor, Field divisor, RowSelection rows,
                   ValueBlock& values);
 
-  MergedBatch& batch_;
+  RowChunk& chunk_;
   const EpochSnapshot* snapshot_;
   const AsTable* as_table_;
   // By Endpoint and dictionary index.

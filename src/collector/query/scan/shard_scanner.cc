@@ -7,8 +7,9 @@
 
 #include "collector/index/address_index.h"
 #include "collector/index/address_postings.h"
-#include "collector/query/scan/batch_filter.h"
-#include "collector/query/scan/flow_copies.h"
+#include "collector/merge/merged_batch.h"
+#include "collector/query/scan/chunk_filter.h"
+#include "collector/rows/row_list.h"
 #include "common/base/cancellation.h"
 
 namespace flowstitch::collector {
@@ -42,22 +43,28 @@ class ShardScan {
     const bool has_few_hours = epochs.size() < scanner_.threads.thread_count * kEpochsPerHour;
     std::atomic<size_t> copy_count = 0;
     std::vector<std::vector<FlowRow>> deferred_copies;
+    const auto pass_copies = [&](std::vector<FlowRow> flows, size_t thread_index) {
+      if (has_few_hours && (copy_count += flows.size()) <= kMaxCollectedCopyCount) {
+        const std::lock_guard lock(mutex_);
+        deferred_copies.push_back(std::move(flows));
+      } else {
+        scan_copies(flows, thread_index);
+      }
+    };
     const auto search_file = [&](const IndexFile& file, auto file_epochs, size_t thread_index) {
       if (is_finished_) return true;
       auto epoch_rows = find_address_rows(file, file_epochs, ranges, uses_copies);
       if (!epoch_rows) return false;
+      std::vector<FlowRow> flows;
       for (size_t index = 0; AddressRows & rows : *epoch_rows) {
         const EpochIdentity& identity = file_epochs[index++];
         if (!rows.batch_indexes.empty())
           select_batches(identity, std::move(rows.batch_indexes), rows.revision);
-        if (rows.flows.empty()) continue;
-        if (has_few_hours && (copy_count += rows.flows.size()) <= kMaxCollectedCopyCount) {
-          const std::lock_guard lock(mutex_);
-          deferred_copies.push_back(std::move(rows.flows));
-        } else {
-          scan_copies(rows.flows, thread_index);
-        }
+        flows.insert(flows.end(), rows.flows.begin(), rows.flows.end());
+        rows.flows = std::vector<FlowRow>();
+        if (flows.size() >= kBlockSize) pass_copies(std::exchange(flows, {}), thread_index);
       }
+      if (!flows.empty()) pass_copies(std::move(flows), thread_index);
       return true;
     };
     epochs = read_index_files(scanner_.store, kAddressIndex, scanner_.merge_service.get_timing(),
@@ -183,7 +190,7 @@ class ShardScan {
       try {
         return epoch.visit_batch(batch_index, source_.kind, [&](MergedBatch& batch) {
           try {
-            scan_batch(batch, &epoch.get_snapshot(), thread_index, first_row);
+            scan_chunk(batch, &epoch.get_snapshot(), thread_index, first_row);
           } catch (const UnavailableError&) {
             can_repeat = false;  // Corrupt data is still a CorruptDataError here.
             throw;
@@ -206,19 +213,20 @@ class ShardScan {
   }
 
   void scan_copies(std::span<const FlowRow> flows, size_t thread_index) {
-    visit_flows_as_batches(flows, [&](MergedBatch& batch) {
+    for (size_t begin = 0; begin < flows.size(); begin += kBlockSize) {
+      RowList list(flows.subspan(begin, std::min<size_t>(flows.size() - begin, kBlockSize)));
       uint32_t first_row = 0;
-      scan_batch(batch, nullptr, thread_index, first_row);
-    });
+      scan_chunk(list, nullptr, thread_index, first_row);
+    }
   }
 
   // Skips the rows before `first_row`, and advances it past each block that has been passed on.
-  void scan_batch(MergedBatch& batch, const EpochSnapshot* snapshot, size_t thread_index,
+  void scan_chunk(RowChunk& chunk, const EpochSnapshot* snapshot, size_t thread_index,
                   uint32_t& first_row) {
     check_not_cancelled(cancellation_);
     const int64_t start_cpu_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
-    FieldReader reader(batch, snapshot, source_.as_table.get());
-    filter_batch(reader, source_.filter, [&](RowSelection rows) {
+    FieldReader reader(chunk, snapshot, source_.as_table.get());
+    filter_chunk(reader, source_.filter, [&](RowSelection rows) {
       if (is_finished_ || rows.back() < first_row) return;
       if (!handle_rows_(reader, rows, thread_index)) is_finished_ = true;
       first_row = rows.back() + 1;

@@ -7,8 +7,8 @@
 
 namespace flowstitch::collector {
 
-// Passes the rows of the reader's batch that match `filter` to `handle_rows`, in non-empty blocks.
-void filter_batch(FieldReader& reader, const Condition& filter,
+// Passes the rows of the reader's chunk that match `filter` to `handle_rows`, in non-empty blocks.
+void filter_chunk(FieldReader& reader, const Condition& filter,
                   const std::function<void(RowSelection rows)>& handle_rows);
 
 }  // namespace flowstitch::collector
