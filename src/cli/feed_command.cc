@@ -8,26 +8,47 @@ void add_role_options(CLI::App& command, feed::FeedNodeOptions& options) {
   CLI::Option* ospf_routers =
       command.add_option("--ospf-routers", options.ospf_routers_path,
                          "Follow FRR's OSPF database; the CSV file has router,router_id");
-  for (CLI::Option* option :
-       {command.add_option("--ospf-socket", options.ospf_socket_path, "Unix socket of ospfd"),
-        command.add_option("--poll-seconds", options.poll_seconds, "Time between database reads")
-            ->check(CLI::Range(0.05, 10.0)),
-        command
-            .add_option("--convergence-seconds", options.convergence_seconds,
-                        "Longest time between a change in the database and in forwarding")
-            ->check(CLI::Range(0.0, 60.0)),
-        command
-            .add_option("--dead-interval-seconds", options.dead_interval_seconds,
-                        "Longest OSPF dead interval in the area")
-            ->check(CLI::Range(0.0, 1800.0))}) {
-    option->needs(ospf_routers)->capture_default_str();
-  }
-  command
-      .add_option("--time-error-seconds", options.time_error_seconds,
-                  "Longest time between an input event's time_us and its effect on forwarding")
-      ->check(CLI::Range(0.0, 60.0))
-      ->excludes(ospf_routers)
+  command.add_option("--ospf-socket", options.ospf_socket_path, "Unix socket of ospfd")
+      ->needs(ospf_routers)
       ->capture_default_str();
+  CLI::Option* isis_routers =
+      command
+          .add_option("--isis-routers", options.isis_routers_path,
+                      "Follow FRR's IS-IS database; the CSV file has router,system_id")
+          ->excludes(ospf_routers);
+  command.add_option("--isis-socket", options.isis_socket_path, "Unix socket of isisd")
+      ->needs(isis_routers)
+      ->capture_default_str();
+  const CLI::Validator needs_igp(
+      [=](const std::string&) {
+        return ospf_routers->empty() && isis_routers->empty()
+                   ? "requires --ospf-routers or --isis-routers"
+                   : "";
+      },
+      "");
+  command
+      .add_option("--poll-seconds", options.poll_seconds,
+                  "Time between database reads; default 0.5, and more in a large network")
+      ->check(CLI::Range(0.05, 10.0) & needs_igp);
+  command
+      .add_option("--convergence-seconds", options.convergence_seconds,
+                  "Longest time between a change in the database and in forwarding")
+      ->check(CLI::Range(0.0, 60.0) & needs_igp)
+      ->capture_default_str();
+  command
+      .add_option("--dead-interval-seconds", options.dead_interval_seconds,
+                  "Longest OSPF dead interval or IS-IS holding time")
+      ->check(CLI::Range(0.0, 1800.0) & needs_igp)
+      ->capture_default_str();
+  for (CLI::Option* option :
+       {command
+            .add_option(
+                "--time-error-seconds", options.time_error_seconds,
+                "Longest time between an input event's time_us and its effect on forwarding")
+            ->check(CLI::Range(0.0, 60.0)),
+        command.add_option("--area", options.area, "The area that the input events describe")}) {
+    option->excludes(ospf_routers)->excludes(isis_routers)->capture_default_str();
+  }
 }
 
 namespace {
@@ -35,7 +56,7 @@ namespace {
 void add_feed_command(CLI::App& app) {
   const auto options = std::make_shared<feed::FeedNodeOptions>();
   CLI::App& command = *app.add_subcommand(
-      "feed", "Report link events from OSPF, or from JSON Lines on standard input");
+      "feed", "Report link events from OSPF, IS-IS, or JSON Lines on standard input");
   add_role_options(command, *options);
   command.callback([options] { feed::run_feed(*options); });
 }

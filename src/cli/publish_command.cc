@@ -1,6 +1,6 @@
 #include "cli/command.h"
 #include "client/publish/publisher.h"
-#include "feed/ospf_tracker.h"
+#include "feed/area_tracker.h"
 #include "router/live/interface_map.h"
 
 namespace flowstitch {
@@ -14,10 +14,13 @@ void run_publish(const std::string& config_path, const client::PublishOptions& o
         router::read_interface_map(path, names, router);
     }
   };
-  const auto check_ospf_routers = [](const Deployment& deployment, const std::string& path) {
-    feed::read_ospf_router_map(path, deployment.get_router_names());
+  const auto check_routers = [](feed::Igp igp, const Deployment& deployment,
+                                const std::string& path) {
+    feed::read_router_map(igp, path, deployment.get_router_names());
   };
-  client::publish_revision(config_path, options, {check_interfaces, check_ospf_routers});
+  client::publish_revision(config_path, options,
+                           {check_interfaces, std::bind_front(check_routers, feed::Igp::kOspf),
+                            std::bind_front(check_routers, feed::Igp::kIsis)});
 }
 
 void add_publish_command(CLI::App& app) {
@@ -30,6 +33,8 @@ void add_publish_command(CLI::App& app) {
                      "Replaces every router's interfaces.csv, in this and all later revisions");
   command.add_option("--ospf-routers", options->ospf_routers_path,
                      "Replaces the feed's ospf-routers.csv, in this and all later revisions");
+  command.add_option("--isis-routers", options->isis_routers_path,
+                     "Replaces the feed's isis-routers.csv, in this and all later revisions");
   command
       .add_option("--timeout", options->timeout_seconds, "Seconds to wait for the running nodes")
       ->check(CLI::Range(0.0, 86400.0))

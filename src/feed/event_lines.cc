@@ -13,6 +13,7 @@ namespace {
 using nlohmann::json;
 
 constexpr size_t kMaxLineBytes = size_t{16} << 20;
+constexpr int64_t kEventFormatVersion = 2;
 // An older state starts the history this many epochs ago.
 constexpr int64_t kMaxBacklogEpochCount = 60;
 
@@ -59,6 +60,7 @@ void EventLineParser::apply_line(int64_t now_us, const json& line) {
   const std::string& kind = get_json_string(line, "kind");
   // The time of receipt would be wrong after any delay, so the source must state the time.
   const int64_t time_us = get_json_integer(line, "time_us", 0, max_time_us);
+  if (line.contains("version")) get_json_integer(line, "version", 1, kEventFormatVersion);
   if (kind == "heartbeat") {
     feed_.advance_watermark(time_us);
   } else if (kind == "state") {
@@ -68,8 +70,10 @@ void EventLineParser::apply_line(int64_t now_us, const json& line) {
   } else if (kind == "link_weight") {
     if (!line.contains("weight")) throw InputError("a link_weight event needs a weight");
     feed_.add_event(now_us, time_us, parse_links(line, std::nullopt));
+  } else if (kind == "overload") {
+    apply_overload(now_us, time_us, line);
   } else {
-    throw InputError("kind {} is not state, heartbeat, link_up, link_down or link_weight",
+    throw InputError("kind {} is not state, heartbeat, link_up, link_down, link_weight or overload",
                      quote_text(kind));
   }
   if (line_number_ == 1 && !feed_.is_observing()) {
@@ -88,12 +92,50 @@ void EventLineParser::apply_state(int64_t now_us, int64_t time_us, const json& l
   } else {
     state.links = initial_links_;
   }
+  overloaded_routers_ = parse_routers(line, "overloaded_routers");
+  border_routers_ = parse_routers(line, "border_routers");
+  default_route_routers_ = parse_routers(line, "default_route_routers");
+  for (Link& link : state.links) set_source_flags(link);
   std::optional<uint64_t> event_count;
   if (line.contains("event_count")) {
     event_count = get_json_integer(line, "event_count", 0, INT64_MAX);
   }
   feed_.set_state(now_us, std::max(time_us, now_us - kMaxBacklogEpochCount * timing_.epoch_us),
                   std::move(state.links), event_count);
+}
+
+void EventLineParser::apply_overload(int64_t now_us, int64_t time_us, const json& line) {
+  const RouterId router = routers_.get_router_id(get_json_string(line, "router"));
+  const json& is_overloaded = get_json_member(line, "is_overloaded");
+  if (!is_overloaded.is_boolean()) throw InputError("\"is_overloaded\" must be true or false");
+  overloaded_routers_.erase(router);
+  if (is_overloaded.get<bool>()) overloaded_routers_.insert(router);
+  const auto own_links =
+      std::ranges::equal_range(feed_.get_topology().links, router, {}, &Link::source);
+  std::vector<Link> links(own_links.begin(), own_links.end());
+  for (Link& link : links) set_source_flags(link);
+  feed_.add_event(now_us, time_us, std::move(links));
+}
+
+std::set<RouterId> EventLineParser::parse_routers(const json& line, const char* key) const {
+  std::set<RouterId> routers;
+  if (!line.contains(key)) return routers;
+  for (const json& name : get_json_array(line, key)) {
+    if (!name.is_string()) throw InputError("\"{}\" must be a list of router names", key);
+    routers.insert(routers_.get_router_id(name.get<std::string>()));
+  }
+  return routers;
+}
+
+void EventLineParser::set_source_flags(Link& link) const {
+  link.is_source_overloaded = overloaded_routers_.contains(link.source);
+  link.areas.clear();
+  const bool has_default_route = default_route_routers_.contains(link.source);
+  if (has_default_route || border_routers_.contains(link.source)) {
+    // An OSPF border router's own address is taken to be in the backbone.
+    link.areas = {{feed_.get_area(), link.weight, true, has_default_route,
+                   !has_default_route && feed_.get_area() != kBackboneArea}};
+  }
 }
 
 // Returns both directions of the link that `object` names. Omitted properties keep their values.
@@ -116,6 +158,7 @@ std::vector<Link> EventLineParser::parse_links(const json& object,
     link.is_up = is_up.value_or(link.is_up);
   }
   if (object.contains("reverse_weight")) links[1].weight = get_weight(object, "reverse_weight");
+  for (Link& link : links) set_source_flags(link);
   return links;
 }
 

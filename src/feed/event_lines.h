@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <nlohmann/json_fwd.hpp>
+#include <set>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -11,7 +12,7 @@
 
 namespace flowstitch::feed {
 
-// Applies a stream of JSON Lines to a feed. See docs/topology-feed.md for the format.
+// Applies a stream of JSON Lines to a feed. See docs/formats/feed-events.md for the format.
 class EventLineParser {
  public:
   // `feed` must outlive the parser and still have the deployment's initial topology.
@@ -28,11 +29,17 @@ class EventLineParser {
   void apply_line(int64_t now_us, const nlohmann::json& line);
   void apply_state(int64_t now_us, int64_t time_us, const nlohmann::json& line);
   std::vector<Link> parse_links(const nlohmann::json& object, std::optional<bool> is_up) const;
+  void apply_overload(int64_t now_us, int64_t time_us, const nlohmann::json& line);
+  std::set<RouterId> parse_routers(const nlohmann::json& line, const char* key) const;
+  void set_source_flags(Link& link) const;
 
   const Timing timing_;
   Feed& feed_;
   RouterIndex routers_;
   std::vector<Link> initial_links_;
+  std::set<RouterId> overloaded_routers_;
+  std::set<RouterId> border_routers_;
+  std::set<RouterId> default_route_routers_;
   std::string partial_line_;
   uint64_t line_number_ = 0;
 };

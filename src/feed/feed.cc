@@ -20,7 +20,7 @@ Feed::Feed(const FeedOptions& options, Topology initial_topology, Transport& tra
            HistoryHandler handle_history)
     : options_(options),
       transport_(transport),
-      recorder_(options.timing, options.time_error_us, std::move(handle_history)),
+      recorder_(options.timing, options.time_error_us, options.area, std::move(handle_history)),
       topology_(std::move(initial_topology)),
       incarnation_(options.incarnation) {}
 
@@ -101,6 +101,8 @@ void Feed::send_update(int64_t now_us) {
   update.set_event_count(event_count_);
   update.set_last_event_us(last_event_us_);
   update.set_time_us(now_us);
+  update.set_area(options_.area);
+  update.set_is_unobserved(!is_observing());
   encode_links(topology_.links, *update.mutable_links());
   const Message message = make_message(Channel::kTopology, update);
   for (uint16_t index = 0; index < options_.controller_count; ++index) {
@@ -112,15 +114,15 @@ void Feed::send_update(int64_t now_us) {
   last_update_us_ = now_us;
 }
 
-void Feed::collect_metrics(Metrics& metrics) const {
+void FeedStatus::collect_metrics(Metrics& metrics) const {
   metrics.push_back(
-      {"feed_event_count", "Number of the latest link event", static_cast<double>(event_count_)});
+      {"feed_event_count", "Number of the latest link event", static_cast<double>(event_count)});
   metrics.push_back({"feed_observing", "1 while the feed knows the whole link state, otherwise 0",
-                     is_observing() ? 1.0 : 0.0});
+                     is_observing ? 1.0 : 0.0});
   metrics.push_back({"feed_watermark_seconds", "Unix time up to which every link event is known",
-                     convert_to_seconds(recorder_.get_confirmed_us())});
+                     convert_to_seconds(confirmed_us)});
   metrics.push_back({"feed_history_gaps_total", "Times that a link event may have been missed",
-                     static_cast<double>(gap_count_)});
+                     static_cast<double>(gap_count)});
 }
 
 }  // namespace flowstitch::feed

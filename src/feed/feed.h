@@ -16,9 +16,19 @@ struct FeedOptions {
   uint16_t controller_count = 0;
   uint64_t incarnation = 0;   // The process's start time in microseconds.
   int64_t time_error_us = 0;  // Of the source's event times; see pb::RoutingHistory.
+  AreaId area = kBackboneArea;
 };
 
-// Numbers the link events of one source, sends the link state to every controller, and produces the
+struct FeedStatus {
+  uint64_t event_count = 0;
+  bool is_observing = false;
+  int64_t confirmed_us = 0;
+  uint64_t gap_count = 0;
+
+  void collect_metrics(Metrics& metrics) const;
+};
+
+// Numbers the link events of one area, sends the link state to every controller, and produces the
 // routing history of each epoch. It sends nothing before the source's first state or event, and
 // records history only from a state onwards. The source's methods take the node's time as `now_us`.
 class Feed : public StateMachine {
@@ -29,6 +39,10 @@ class Feed : public StateMachine {
 
   const Topology& get_topology() const { return topology_; }
   bool is_observing() const { return recorder_.is_observing(); }
+  AreaId get_area() const { return options_.area; }
+  FeedStatus get_status() const {
+    return {event_count_, is_observing(), recorder_.get_confirmed_us(), gap_count_};
+  }
 
   // Adopts the routers and controllers of a new revision, which lacks none of the former ones.
   void set_nodes(std::vector<std::string> router_names, uint16_t controller_count) {
@@ -55,7 +69,7 @@ class Feed : public StateMachine {
 
   void handle_message(int64_t now_us, NodeId source, const Message& message) override;
   void handle_tick(int64_t now_us) override;
-  void collect_metrics(Metrics& metrics) const override;
+  void collect_metrics(Metrics& metrics) const override { get_status().collect_metrics(metrics); }
 
  private:
   void restart_observation(int64_t begin_us);

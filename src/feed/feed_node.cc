@@ -14,6 +14,24 @@ namespace {
 // Sources are read at each tick, so this bounds the delay of an event.
 constexpr int64_t kFeedTickUs = 5 * kMillisecondUs;
 
+std::unique_ptr<FeedSource> make_source(const FeedNodeOptions& options,
+                                        FeedEnvironment environment) {
+  const bool is_isis = !options.isis_routers_path.empty();
+  if (!is_isis && options.ospf_routers_path.empty()) {
+    environment.options.time_error_us = convert_to_us(options.time_error_seconds);
+    environment.options.area = options.area;
+    return make_event_line_source(STDIN_FILENO, environment);
+  }
+  const IgpTiming timing{
+      options.poll_seconds ? convert_to_us(*options.poll_seconds) : IgpTiming{}.poll_interval_us,
+      convert_to_us(options.convergence_seconds), convert_to_us(options.dead_interval_seconds)};
+  environment.options.time_error_us = timing.get_time_error_us();
+  return make_frr_source(
+      is_isis ? FrrOptions{Igp::kIsis, timing, options.isis_socket_path, options.isis_routers_path}
+              : FrrOptions{Igp::kOspf, timing, options.ospf_socket_path, options.ospf_routers_path},
+      environment);
+}
+
 }  // namespace
 
 void run_feed(const FeedNodeOptions& options) {
@@ -34,30 +52,21 @@ void run_feed(const FeedNodeOptions& options) {
     const ObjectId id{epoch, ObjectKind::kRoutingHistory, 0, incarnation, sequence++};
     uploader->add_objects(runtime.get_time_us(), {{{id, SharedBytes(std::move(history))}}});
   };
-  const bool is_ospf = !options.ospf_routers_path.empty();
-  const OspfTiming ospf_timing{convert_to_us(options.poll_seconds),
-                               convert_to_us(options.convergence_seconds),
-                               convert_to_us(options.dead_interval_seconds)};
-  Feed feed({.timing = deployment.timing,
-             .controller_count = static_cast<uint16_t>(deployment.controllers.size()),
-             .incarnation = incarnation,
-             .time_error_us = is_ospf ? ospf_timing.get_time_error_us()
-                                      : convert_to_us(options.time_error_seconds)},
-            load_initial_topology(deployment), runtime.get_transport(), upload_history);
-  const std::unique_ptr<FeedSource> source =
-      is_ospf
-          ? make_frr_source(options.ospf_socket_path, ospf_timing, options.ospf_routers_path, feed)
-          : make_event_line_source(STDIN_FILENO, deployment.timing, feed);
+  const std::unique_ptr<FeedSource> source = make_source(
+      options, {{.timing = deployment.timing,
+                 .controller_count = static_cast<uint16_t>(deployment.controllers.size()),
+                 .incarnation = incarnation},
+                load_initial_topology(deployment),
+                runtime.get_transport(),
+                upload_history});
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     uploader->set_shards(next.deployment.get_shard_layout());
-    const Topology topology = load_initial_topology(next.deployment);
-    feed.set_nodes(topology.router_names,
-                   static_cast<uint16_t>(next.deployment.controllers.size()));
-    source->set_initial_topology(topology);
+    source->set_nodes(load_initial_topology(next.deployment),
+                      static_cast<uint16_t>(next.deployment.controllers.size()));
     return true;
   };
   RevisionFollower follower(loaded, {Role::kFeed}, runtime, apply_deployment);
-  runtime.run({&clock.get_agreement(), source.get(), &feed, &*uploader, &follower}, kFeedTickUs);
+  runtime.run({&clock.get_agreement(), source.get(), &*uploader, &follower}, kFeedTickUs);
 }
 
 }  // namespace flowstitch::feed

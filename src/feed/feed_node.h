@@ -2,7 +2,7 @@
 #pragma once
 
 #include "common/net/node_options.h"
-#include "feed/ospf_tracker.h"
+#include "feed/area_tracker.h"
 
 namespace flowstitch::feed {
 
@@ -10,10 +10,14 @@ struct FeedNodeOptions {
   NodeOptions node;
   std::string ospf_routers_path;
   std::string ospf_socket_path = "/run/frr/ospfd.vty";
-  double poll_seconds = convert_to_seconds(OspfTiming{}.poll_interval_us);
-  double convergence_seconds = convert_to_seconds(OspfTiming{}.convergence_us);
-  double dead_interval_seconds = convert_to_seconds(OspfTiming{}.dead_interval_us);
-  double time_error_seconds = 0;  // Of the events on standard input.
+  std::string isis_routers_path;
+  std::string isis_socket_path = "/run/frr/isisd.vty";
+  std::optional<double> poll_seconds;  // By default it depends on the router count.
+  double convergence_seconds = convert_to_seconds(IgpTiming{}.convergence_us);
+  double dead_interval_seconds = convert_to_seconds(IgpTiming{}.dead_interval_us);
+  // Of the events on standard input.
+  double time_error_seconds = 0;
+  AreaId area = kBackboneArea;
 };
 
 // Returns after SIGINT or SIGTERM.

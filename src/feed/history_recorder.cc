@@ -3,9 +3,8 @@
 #include <algorithm>
 #include <utility>
 
-#include "common/protocol/format_versions.h"
-#include "common/protocol/history_retraction.h"
 #include "common/protocol/link_states.h"
+#include "common/protocol/routing_history.h"
 
 namespace flowstitch::feed {
 namespace {
@@ -16,11 +15,12 @@ constexpr int64_t kMaxRetractionAgeUs = 3600 * kSecondUs;
 
 }  // namespace
 
-HistoryRecorder::HistoryRecorder(const Timing& timing, int64_t time_error_us,
+HistoryRecorder::HistoryRecorder(const Timing& timing, int64_t time_error_us, AreaId area,
                                  HistoryHandler handle_history)
     : timing_(timing),
       time_error_us_(time_error_us),
       margin_us_(timing.get_guard_us() + time_error_us),
+      area_(area),
       handle_history_(std::move(handle_history)) {}
 
 void HistoryRecorder::begin_observation(int64_t begin_us, std::vector<Link> links) {
@@ -48,7 +48,9 @@ void HistoryRecorder::discard_observation() {
 
 void HistoryRecorder::retract_histories(int64_t time_us) {
   pb::RoutingHistory retraction;
-  retraction.set_format_version(kHistoryRetractionFormatVersion);
+  retraction.set_format_version(kAreaHistoryFormatVersion);
+  retraction.set_area(area_);
+  retraction.set_is_retraction(true);
   std::erase_if(complete_epochs_, [&](Epoch epoch) {
     if (timing_.get_end_us(epoch) + margin_us_ <= time_us) return false;
     handle_history_(epoch, retraction.SerializeAsString());
@@ -78,7 +80,8 @@ void HistoryRecorder::confirm_until(int64_t time_us) {
 void HistoryRecorder::emit_next_history() {
   const Epoch epoch = next_epoch_++;
   pb::RoutingHistory history;
-  history.set_format_version(kRoutingHistoryFormatVersion);
+  history.set_format_version(kAreaHistoryFormatVersion);
+  history.set_area(area_);
   history.set_time_error_us(time_error_us_);
   history.set_begin_us(std::max(begin_us_, timing_.get_start_us(epoch) - margin_us_));
   history.set_end_us(std::min(confirmed_us_, timing_.get_end_us(epoch) + margin_us_));

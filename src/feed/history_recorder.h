@@ -28,7 +28,8 @@ using HistoryHandler = std::function<void(Epoch epoch, std::string history)>;
 class HistoryRecorder {
  public:
   // `time_error_us` bounds the difference between an event's time and its effect on forwarding.
-  HistoryRecorder(const Timing& timing, int64_t time_error_us, HistoryHandler handle_history);
+  HistoryRecorder(const Timing& timing, int64_t time_error_us, AreaId area,
+                  HistoryHandler handle_history);
 
   bool is_observing() const { return is_observing_; }
   // Every event up to and including this time has been added.
@@ -54,6 +55,7 @@ class HistoryRecorder {
   const Timing timing_;
   const int64_t time_error_us_;
   const int64_t margin_us_;  // What a complete history covers on each side of its epoch.
+  const AreaId area_;
   const HistoryHandler handle_history_;
 
   bool is_observing_ = false;

@@ -1,18 +1,18 @@
 #include "feed/sources.h"
 
 #include <poll.h>
-#include <sys/socket.h>
-#include <sys/un.h>
 #include <unistd.h>
 
 #include <array>
-#include <cstring>
+#include <future>
 #include <utility>
 
-#include "common/base/file_descriptor.h"
+#include "common/base/elapsed.h"
 #include "common/base/log.h"
-#include "common/formats/text.h"
 #include "feed/event_lines.h"
+#include "feed/frr_reader.h"
+#include "feed/igp_tracker.h"
+#include "feed/vty_client.h"
 
 namespace flowstitch::feed {
 namespace {
@@ -33,17 +33,28 @@ bool read_available_bytes(int descriptor, std::string& buffer) {
 
 class EventLineSource : public FeedSource {
  public:
-  EventLineSource(int descriptor, const Timing& timing, Feed& feed)
-      : descriptor_(descriptor), parser_(timing, feed), feed_(feed) {}
+  EventLineSource(int descriptor, const FeedEnvironment& environment)
+      : descriptor_(descriptor),
+        feed_(environment.options, environment.initial_topology, environment.transport,
+              environment.handle_history),
+        parser_(environment.options.timing, feed_) {}
 
-  void set_initial_topology(const Topology& topology) override {
-    parser_.set_initial_topology(topology);
+  void set_nodes(const Topology& initial_topology, uint16_t controller_count) override {
+    feed_.set_nodes(initial_topology.router_names, controller_count);
+    parser_.set_initial_topology(initial_topology);
   }
 
   void handle_message(int64_t /*now_us*/, NodeId /*source*/, const Message& /*message*/) override {}
 
   void handle_tick(int64_t now_us) override {
-    if (!is_open_) return;
+    if (is_open_) read_input(now_us);
+    feed_.handle_tick(now_us);
+  }
+
+  void collect_metrics(Metrics& metrics) const override { feed_.collect_metrics(metrics); }
+
+ private:
+  void read_input(int64_t now_us) {
     std::string bytes;
     is_open_ = read_available_bytes(descriptor_, bytes);
     parser_.add_bytes(now_us, bytes);
@@ -53,139 +64,104 @@ class EventLineSource : public FeedSource {
     log_warning("the input has ended; routing history is incomplete until the feed restarts");
   }
 
- private:
   const int descriptor_;
+  Feed feed_;
   EventLineParser parser_;
-  Feed& feed_;
   bool is_open_ = true;
 };
 
-// A request to an FRR daemon is a command and a NUL. A reply is text, three NULs and a status byte.
+// Each poll runs on a thread of its own, which alone uses client_ and reader_ until it ends.
 class FrrSource : public FeedSource {
  public:
-  FrrSource(const std::string& socket_path, const OspfTiming& timing,
-            const std::string& routers_path, Feed& feed)
-      : poll_interval_us_(timing.poll_interval_us),
-        routers_path_(routers_path),
-        tracker_(timing, read_ospf_router_map(routers_path, feed.get_topology().router_names),
-                 feed) {
-    if (socket_path.size() >= sizeof(address_.sun_path)) {
-      throw InputError("the socket path {} exceeds {} bytes", socket_path,
-                       sizeof(address_.sun_path) - 1);
-    }
-    socket_path.copy(address_.sun_path, socket_path.size());
-  }
+  FrrSource(const FrrOptions& options, const FeedEnvironment& environment)
+      : options_(options),
+        tracker_(options.igp, options.timing, environment.options, environment.initial_topology,
+                 read_routers(environment.initial_topology), environment.transport,
+                 environment.handle_history),
+        client_(options.socket_path) {}
 
-  void set_initial_topology(const Topology& topology) override {
-    tracker_.set_routers(read_ospf_router_map(routers_path_, topology.router_names),
-                         topology.links);
+  ~FrrSource() override { stop_.request_stop(); }
+
+  void set_nodes(const Topology& initial_topology, uint16_t controller_count) override {
+    tracker_.set_nodes(initial_topology, read_routers(initial_topology), controller_count);
   }
 
   void handle_message(int64_t /*now_us*/, NodeId /*source*/, const Message& /*message*/) override {}
 
   void handle_tick(int64_t now_us) override {
-    try {
-      advance_poll(now_us);
-    } catch (const Error& error) {
-      if (error_text_ != error.what()) {
-        log_error("cannot read the OSPF database from {}: {}", address_.sun_path, error.what());
-      }
-      error_text_ = error.what();
-      ++failure_count_;
-      socket_ = FileDescriptor();
-      phase_ = Phase::kIdle;
+    if (is_poll_finished_) {
+      is_poll_finished_ = false;
+      finish_poll(now_us);
+    } else if (poll_.valid()) {
+      // The next tick takes the result, so that its time is later than every reply.
+      is_poll_finished_ = poll_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
+    } else if (has_elapsed(now_us, request_us_, options_.timing.poll_interval_us)) {
+      request_us_ = now_us;
+      poll_ = std::async(std::launch::async, &FrrSource::read_database, this);
+    }
+    // Without heartbeats, the controllers follow another feed, or keep the last state.
+    if (error_text_.empty() &&
+        !has_elapsed(now_us, request_us_, options_.timing.get_max_window_us())) {
+      tracker_.handle_tick(now_us);
     }
   }
 
   void collect_metrics(Metrics& metrics) const override {
-    metrics.push_back({"feed_ospf_poll_failures_total", "Failed reads of the OSPF database",
+    tracker_.collect_metrics(metrics);
+    const bool is_ospf = options_.igp == Igp::kOspf;
+    metrics.push_back({fmt::format("feed_{}_poll_failures_total", is_ospf ? "ospf" : "isis"),
+                       "Failed reads of the routing daemon's database",
                        static_cast<double>(failure_count_)});
   }
 
  private:
-  // kReceived lasts for one tick, so that the next `now_us` is later than both replies.
-  enum class Phase { kIdle, kAwaitingRouters, kAwaitingNetworks, kReceived };
+  IgpRouterMap read_routers(const Topology& topology) const {
+    return read_router_map(options_.igp, options_.routers_path, topology.router_names);
+  }
 
-  static constexpr int64_t kReplyTimeoutUs = 10 * kSecondUs;
-  static constexpr size_t kTrailerBytes = 4;
+  LinkStateDatabase read_database() {
+    if (!reader_) reader_ = options_.igp == Igp::kOspf ? make_ospf_reader() : make_isis_reader();
+    return reader_->read_database([this](const std::string& command) {
+      return client_.run_command(command, stop_.get_token());
+    });
+  }
 
-  void advance_poll(int64_t now_us) {
-    const int64_t elapsed_us = std::abs(now_us - request_us_);
-    if (phase_ == Phase::kIdle) {
-      if (elapsed_us < poll_interval_us_) return;
-      request_us_ = now_us;
-      send_command("show ip ospf database router json");
-      phase_ = Phase::kAwaitingRouters;
-    } else if (phase_ == Phase::kReceived) {
-      tracker_.add_snapshot(request_us_, now_us, parse_ospf_database(router_reply_, reply_));
+  void finish_poll(int64_t now_us) {
+    try {
+      tracker_.add_snapshot(request_us_, now_us, poll_.get());
       error_text_.clear();
-      phase_ = Phase::kIdle;
-    } else if (!receive_reply()) {
-      if (elapsed_us > kReplyTimeoutUs) {
-        throw Error("no reply within {} s", convert_to_seconds(kReplyTimeoutUs));
+    } catch (const Error& error) {
+      if (std::exchange(error_text_, error.what()) != error.what()) {
+        log_error("cannot read the {} database from {}: {}", get_igp_name(options_.igp),
+                  options_.socket_path, error.what());
       }
-    } else if (phase_ == Phase::kAwaitingRouters) {
-      router_reply_.swap(reply_);
-      send_command("show ip ospf database network json");
-      phase_ = Phase::kAwaitingNetworks;
-    } else {
-      phase_ = Phase::kReceived;
+      ++failure_count_;
+      reader_.reset();
     }
   }
 
-  void send_command(const std::string& command) {
-    if (socket_.get() < 0) {
-      socket_ = FileDescriptor(socket(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-      if (connect(socket_.get(), reinterpret_cast<sockaddr*>(&address_), sizeof(address_)) != 0) {
-        throw Error("connect failed: {}", strerror(errno));
-      }
-    }
-    reply_.clear();
-    if (send(socket_.get(), command.c_str(), command.size() + 1, MSG_NOSIGNAL) < 0) {
-      throw Error("send failed: {}", strerror(errno));
-    }
-  }
-
-  // Returns true once reply_ holds the whole text of the reply.
-  bool receive_reply() {
-    if (!read_available_bytes(socket_.get(), reply_)) throw Error("ospfd closed the connection");
-    if (reply_.size() > kMaxInputFileBytes) {
-      throw Error("the reply exceeds {} bytes", kMaxInputFileBytes);
-    }
-    if (reply_.size() < kTrailerBytes || reply_[reply_.size() - kTrailerBytes] != '\0') {
-      return false;
-    }
-    const int status = static_cast<unsigned char>(reply_.back());
-    reply_.resize(reply_.size() - kTrailerBytes);
-    if (status != 0) throw Error("ospfd returned status {}: {}", status, quote_text(reply_));
-    return true;
-  }
-
-  const int64_t poll_interval_us_;
-  const std::string routers_path_;
-  sockaddr_un address_{.sun_family = AF_UNIX};
-  OspfTracker tracker_;
-
-  FileDescriptor socket_;
-  Phase phase_ = Phase::kIdle;
+  const FrrOptions options_;
+  IgpTracker tracker_;
+  VtyClient client_;
+  std::unique_ptr<FrrReader> reader_;
+  std::stop_source stop_;
   int64_t request_us_ = 0;
-  std::string reply_;
-  std::string router_reply_;
+  bool is_poll_finished_ = false;
   std::string error_text_;  // Logged once while it repeats.
   uint64_t failure_count_ = 0;
+  std::future<LinkStateDatabase> poll_;  // Last, because its destructor waits for the thread.
 };
 
 }  // namespace
 
-std::unique_ptr<FeedSource> make_event_line_source(int descriptor, const Timing& timing,
-                                                   Feed& feed) {
-  return std::make_unique<EventLineSource>(descriptor, timing, feed);
+std::unique_ptr<FeedSource> make_event_line_source(int descriptor,
+                                                   const FeedEnvironment& environment) {
+  return std::make_unique<EventLineSource>(descriptor, environment);
 }
 
-std::unique_ptr<FeedSource> make_frr_source(const std::string& socket_path,
-                                            const OspfTiming& timing,
-                                            const std::string& routers_path, Feed& feed) {
-  return std::make_unique<FrrSource>(socket_path, timing, routers_path, feed);
+std::unique_ptr<FeedSource> make_frr_source(const FrrOptions& options,
+                                            const FeedEnvironment& environment) {
+  return std::make_unique<FrrSource>(options, environment);
 }
 
 }  // namespace flowstitch::feed

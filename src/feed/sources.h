@@ -4,26 +4,39 @@
 #include <memory>
 #include <string>
 
+#include "feed/area_tracker.h"
 #include "feed/feed.h"
-#include "feed/ospf_tracker.h"
 
 namespace flowstitch::feed {
 
-// Each source reads what is available at every tick, without blocking. `feed` must outlive it.
+// An input and the feeds that it drives. No method blocks.
 class FeedSource : public StateMachine {
  public:
-  // Follows Feed::set_nodes. Throws InputError.
-  virtual void set_initial_topology(const Topology& topology) = 0;
+  // Adopts a new revision, which lacks none of the former nodes. Throws InputError.
+  virtual void set_nodes(const Topology& initial_topology, uint16_t controller_count) = 0;
+};
+
+struct FeedEnvironment {
+  FeedOptions options;
+  Topology initial_topology;
+  Transport& transport;  // Outlives the source.
+  HistoryHandler handle_history;
+};
+
+struct FrrOptions {
+  Igp igp = Igp::kOspf;
+  IgpTiming timing;
+  std::string socket_path;
+  std::string routers_path;
 };
 
 // Reads JSON Lines from `descriptor`, which stays open.
-std::unique_ptr<FeedSource> make_event_line_source(int descriptor, const Timing& timing,
-                                                   Feed& feed);
+std::unique_ptr<FeedSource> make_event_line_source(int descriptor,
+                                                   const FeedEnvironment& environment);
 
-// Polls the database of FRR's ospfd through the Unix socket that vtysh uses, and reconnects after a
-// failure. Throws InputError if `socket_path` is too long or the table `routers_path` is invalid.
-std::unique_ptr<FeedSource> make_frr_source(const std::string& socket_path,
-                                            const OspfTiming& timing,
-                                            const std::string& routers_path, Feed& feed);
+// Polls the database of FRR's ospfd or isisd, and reconnects after a failure. Throws InputError if
+// the socket's path is too long or the table of routers is invalid.
+std::unique_ptr<FeedSource> make_frr_source(const FrrOptions& options,
+                                            const FeedEnvironment& environment);
 
 }  // namespace flowstitch::feed

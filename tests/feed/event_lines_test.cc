@@ -40,6 +40,23 @@ TEST_F(EventLines, EveryEventIsNumberedAndSentToEveryControllerAtOnce) {
   EXPECT_EQ(updates_[0].size(), 5);
 }
 
+TEST_F(EventLines, AnOverloadedRouterKeepsItsBitOnEveryLinkUntilItIsCleared) {
+  const auto is_overloaded = [&](RouterId source, RouterId target) {
+    return feed_.get_topology().find_link(source, target)->is_source_overloaded;
+  };
+  send_line("state", 5,
+            R"(, "version": 2, "overloaded_routers": ["a"], "links": [)"
+            R"({"source": "a", "target": "c", "weight": 1}])");
+  send_line("link_up", 6, kLink + R"(, "weight": 4)");
+  EXPECT_TRUE(is_overloaded(0, 1) && is_overloaded(0, 2) && !is_overloaded(1, 0));
+  send_line("overload", 7, R"(, "router": "a", "is_overloaded": false)");
+  send_line("overload", 7, R"(, "router": "b", "is_overloaded": true)");
+  EXPECT_TRUE(!is_overloaded(0, 1) && !is_overloaded(0, 2) && is_overloaded(1, 0));
+  EXPECT_TRUE(feed_.is_observing());
+  send_line("heartbeat", 8, R"(, "version": 3)");
+  EXPECT_FALSE(feed_.is_observing());
+}
+
 TEST_F(EventLines, HistoryWaitsForTheWatermarkAndNotForTheClock) {
   send_line("state", 5);
   send_line("heartbeat", 21);

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "common/base/log.h"
-#include "common/protocol/history_retraction.h"
 #include "feed/feed.h"
 
 namespace flowstitch::feed {
@@ -34,7 +33,7 @@ class FeedFixture : public testing::Test, private Transport {
       }
     }
     for (const auto& [epoch, history] : histories_) {
-      if (history.format_version() == kHistoryRetractionFormatVersion) std::erase(epochs, epoch);
+      if (history.is_retraction()) std::erase(epochs, epoch);
     }
     return epochs;
   }

@@ -1,6 +1,7 @@
 #include <gtest/gtest-spi.h>
 
-#include "feed/ospf_tracker.h"
+#include "feed/area_tracker.h"
+#include "feed/frr_reader.h"
 #include "tests/feed/feed_fixture.h"
 
 namespace flowstitch::feed {
@@ -23,42 +24,52 @@ std::string format_router_lsa(int id, int neighbor, int age_seconds = 1) {
 }
 
 std::string format_reply(std::string_view type, const std::string& lsas) {
-  return fmt::format(R"({{"routerId": "0.0.0.1", "{}LinkStates": {{"areas": {{"0": [{}]}}}}}})",
-                     type, lsas);
+  return fmt::format(
+      R"({{"routerId": "0.0.0.1", "{}LinkStates": {{"areas": {{"0.0.0.0": [{}]}}}}}})", type, lsas);
 }
 
-TEST(OspfDatabase, AdjacenciesNeedBothEndsAndLiveLsas) {
+LinkStateDatabase parse_ospf_database(const std::string& routers, const std::string& networks) {
+  return make_ospf_reader()->read_database([&](const std::string& command) {
+    return command.find("network") != std::string::npos ? networks : routers;
+  });
+}
+
+TEST(AreaDatabase, AdjacenciesNeedBothEndsAndLiveLsas) {
   const std::string routers =
       format_reply("router", format_router_lsa(1, 2) + "," + format_router_lsa(2, 1) + "," +
                                  format_router_lsa(3, 4) + "," + format_router_lsa(4, 3, 3600));
   const std::string attached = R"("attchedRouters": {"a": {"attachedRouterId": "0.0.0.2"},
       "b": {"attachedRouterId": "0.0.0.3"}, "c": {"attachedRouterId": "0.0.0.4"}})";
   const auto find_at_network_age = [&](int age_seconds) {
-    return find_adjacencies(parse_ospf_database(
-        routers, format_reply("network", format_lsa(9, age_seconds, attached))));
+    return find_adjacencies(
+        parse_ospf_database(routers, format_reply("network", format_lsa(9, age_seconds, attached)))
+            .at(0));
   };
   EXPECT_EQ(find_at_network_age(1),
-            (OspfAdjacencies{{{1, 2}, 1}, {{2, 1}, 2}, {{2, 3}, 20}, {{3, 2}, 30}}));
-  EXPECT_EQ(find_at_network_age(3600), (OspfAdjacencies{{{1, 2}, 1}, {{2, 1}, 2}}));
+            (Adjacencies{{{1, 2}, 1}, {{2, 1}, 2}, {{2, 3}, 20}, {{3, 2}, 30}}));
+  EXPECT_EQ(find_at_network_age(3600), (Adjacencies{{{1, 2}, 1}, {{2, 1}, 2}}));
 }
 
-TEST(OspfDatabase, RefusesSeveralAreasAndOtherReplies) {
+TEST(AreaDatabase, SeparatesAreasAndRefusesOtherReplies) {
   const std::string networks = format_reply("network", "");
-  EXPECT_THROW(parse_ospf_database(format_reply("router", "], \"1\": ["), networks), InputError);
+  const LinkStateDatabase database = parse_ospf_database(
+      format_reply("router", "], \"0.0.0.7\": [" + format_router_lsa(1, 2)), networks);
+  ASSERT_EQ(database.size(), 1);
+  EXPECT_EQ(database.at(7).lsas.size(), 1);
   EXPECT_THROW(parse_ospf_database("{}", networks), InputError);
 }
 
-constexpr OspfTiming kOspfTiming{.poll_interval_us = kSecondUs / 2, .convergence_us = kSecondUs};
+constexpr IgpTiming kIgpTiming{.poll_interval_us = kSecondUs / 2, .convergence_us = kSecondUs};
 
 // Router ids 0, 1 and 2 are a, b and c.
 class OspfTracking : public FeedFixture {
  protected:
-  OspfTracking() : FeedFixture(kOspfTiming.get_time_error_us()) {
-    for (const OspfId router : {0, 1, 2}) set_adjacency(router, (router + 1) % 3, true);
+  OspfTracking() : FeedFixture(kIgpTiming.get_time_error_us()) {
+    for (const IgpId router : {0, 1, 2}) set_adjacency(router, (router + 1) % 3, true);
     poll_until(15);
   }
 
-  void set_adjacency(OspfId first, OspfId second, bool is_up) {
+  void set_adjacency(IgpId first, IgpId second, bool is_up) {
     for (const auto& [router, neighbor] : {std::pair(first, second), std::pair(second, first)}) {
       Lsa& lsa = database_.lsas[{false, router, router}];
       const LsaLink link{LsaLink::Type::kRouter, neighbor, 1};
@@ -69,7 +80,7 @@ class OspfTracking : public FeedFixture {
   }
 
   void poll_until(double seconds) {
-    for (; now_us_ <= convert_to_us(seconds); now_us_ += kOspfTiming.poll_interval_us) {
+    for (; now_us_ <= convert_to_us(seconds); now_us_ += kIgpTiming.poll_interval_us) {
       tracker_.add_snapshot(now_us_, now_us_, database_);
     }
   }
@@ -79,8 +90,8 @@ class OspfTracking : public FeedFixture {
     EXPECT_EQ(list_complete_epochs(), expected_epochs);
   }
 
-  OspfTracker tracker_{kOspfTiming, {{0, 0}, {1, 1}, {2, 2}}, feed_};
-  OspfDatabase database_;
+  AreaTracker tracker_{Igp::kOspf, kIgpTiming, {{0, 0}, {1, 1}, {2, 2}}, feed_};
+  AreaDatabase database_;
   int64_t now_us_ = 5 * kSecondUs;
 };
 
@@ -179,13 +190,26 @@ TEST_F(OspfTracking, NoHistoryIsCompleteBeforeItsRetraction) {
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(complete_epochs, list_complete_epochs()), "complete_epochs");
 }
 
-// A known issue: FRR may originate as many instances for the other changes alone.
-TEST_F(OspfTracking, AFlapAmongOtherChangesOfBothEndsLeavesNoGap) {
+TEST_F(OspfTracking, AFlapAmongOtherChangesOfBothEndsLeavesAGap) {
   set_adjacency(1, 2, false);
   set_adjacency(1, 2, true);
   set_adjacency(1, 7, true);
   set_adjacency(2, 8, true);
-  EXPECT_NONFATAL_FAILURE(expect_complete_epochs({2, 3}), "list_complete_epochs");
+  expect_complete_epochs({2, 3});
+}
+
+TEST_F(OspfTracking, SeveralInstancesAtBothEndsOfAChangedLinkLeaveNoGap) {
+  set_adjacency(1, 2, false);
+  set_adjacency(1, 2, false);
+  expect_complete_epochs({1, 2, 3});
+}
+
+TEST_F(OspfTracking, AnUnnamedHostOnANetworkOfTwoRoutersLeavesNoGap) {
+  for (const IgpId router : {0, 1, 7}) {
+    database_.lsas[{false, router, router}].links.insert({LsaLink::Type::kTransitNetwork, 9, 1});
+    database_.lsas[{true, 9, 0}].links.insert({LsaLink::Type::kRouter, router});
+  }
+  expect_complete_epochs({1, 2, 3});
 }
 
 TEST_F(OspfTracking, UnnamedRoutersMatterOnlyIfTheyJoinNamedOnes) {

@@ -17,6 +17,7 @@
 #include "common/protocol/format_versions.h"
 #include "common/protocol/link_states.h"
 #include "common/protocol/manifest.pb.h"
+#include "common/protocol/routing_history.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -138,7 +139,7 @@ std::string encode_routes(Epoch epoch, size_t router_count) {
     topology.set_link({parent, router, 1, true});
   }
   pb::RoutingHistory history;
-  history.set_format_version(kRoutingHistoryFormatVersion);
+  history.set_format_version(kAreaHistoryFormatVersion);
   history.set_begin_us(Timing().get_start_us(epoch - 1));
   history.set_end_us(Timing().get_end_us(epoch + 1));
   encode_links(topology.links, *history.mutable_initial_links());

@@ -40,7 +40,7 @@ void read_new_table(const std::string& new_path, const fs::path& published_path,
 
 // A node that uses this directory installs nothing once the directory is marked.
 void mark_as_published(const Deployment& deployment, uint64_t number) {
-  for (const char* name : {kInterfacesFileName, kOspfRoutersFileName}) {
+  for (const char* name : kHostTableFileNames) {
     const fs::path path = get_authority_directory(deployment) / name;
     if (fs::exists(path)) write_file(fs::path(deployment.directory) / name, read_file(path));
   }
@@ -134,6 +134,8 @@ void publish_revision(const std::string& config_path, const PublishOptions& opti
                  std::bind_front(checks.check_interfaces, deployment), new_tables);
   read_new_table(options.ospf_routers_path, authority_directory / kOspfRoutersFileName,
                  std::bind_front(checks.check_ospf_routers, deployment), new_tables);
+  read_new_table(options.isis_routers_path, authority_directory / kIsisRoutersFileName,
+                 std::bind_front(checks.check_isis_routers, deployment), new_tables);
 
   const auto& [clients, newest_number, reports, failures] = cluster;
   if (clients.empty())

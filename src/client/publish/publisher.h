@@ -9,8 +9,9 @@
 namespace flowstitch::client {
 
 struct PublishOptions {
-  std::string interfaces_path;  // If either is empty, that of the previous revision stays.
+  std::string interfaces_path;  // If one of these is empty, that of the previous revision stays.
   std::string ospf_routers_path;
+  std::string isis_routers_path;
   double timeout_seconds = 60;
   bool is_forced = false;
 };
@@ -19,6 +20,7 @@ struct PublishOptions {
 struct TableChecks {
   std::function<void(const Deployment&, const std::string& path)> check_interfaces;
   std::function<void(const Deployment&, const std::string& path)> check_ospf_routers;
+  std::function<void(const Deployment&, const std::string& path)> check_isis_routers;
 };
 
 // Stores the next revision on a collector, waits until every node that reports to it has applied

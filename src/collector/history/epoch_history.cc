@@ -7,6 +7,9 @@ namespace flowstitch::collector {
 
 std::vector<RouterId> EpochHistory::find_ingress_routers(const Context& context) const {
   if (context.previous == kNoRouter) return {context.router};
+  const auto has_areas = [](const auto& state) { return state->get_routing().has_areas(); };
+  if (std::ranges::any_of(states, has_areas))
+    return get_route_index().find_ingress_routers(context);
   std::vector<RouterId> routers;
   for (const RoutingStatePointer& state : states) {
     std::vector<RouterId> united;

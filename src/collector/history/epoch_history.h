@@ -24,7 +24,7 @@ struct EpochHistory {
   std::vector<RoutingStatePointer> states;  // Distinct; never empty.
   // If routes are unknown, every state has one period, which spans the epoch.
   std::vector<RoutingPeriod> periods;
-  std::string incomplete_reason;  // Empty if one feed process observed all of that time.
+  std::string incomplete_reason;  // Empty if the feeds observed every area for all of that time.
 
   bool is_complete() const { return incomplete_reason.empty(); }
 

@@ -1,42 +1,47 @@
 #include "collector/history/history_builder.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <utility>
 
-#include "common/protocol/format_versions.h"
-#include "common/protocol/history_retraction.h"
-#include "common/protocol/link_states.h"
-#include "common/protocol/message.h"
-#include "common/protocol/routing.pb.h"
+#include "common/topology/areas.h"
 
 namespace flowstitch::collector {
 namespace {
 
 constexpr size_t kMaxRecentStateCount = 24;
-constexpr int64_t kMaxTimeErrorUs = 86'400 * kSecondUs;
 
-pb::RoutingHistory parse_feed_history(const StoredObject& object) {
-  auto feed_history = parse_proto<pb::RoutingHistory>(object.content.view());
-  if (feed_history.format_version() != kRoutingHistoryFormatVersion) {
-    throw InputError("routing history has format version {}, expected {}",
-                     feed_history.format_version(), kRoutingHistoryFormatVersion);
+// The changes of all areas that take effect together.
+struct NetworkChange {
+  int64_t earliest_us = INT64_MAX;
+  std::vector<std::pair<AreaId, const AreaChange*>> changes;
+};
+
+// Keyed by a time that never goes back within an area, and a rank among its changes at that time.
+// The first is every area's initial state.
+using NetworkChanges = std::map<std::pair<int64_t, size_t>, NetworkChange>;
+
+NetworkChanges interleave_changes(const std::map<AreaId, AreaTimeline>& timelines) {
+  NetworkChanges steps;
+  for (const auto& [area, timeline] : timelines) {
+    std::pair<int64_t, size_t> key = {INT64_MIN, 0};
+    for (const AreaChange& change : timeline.changes) {
+      if (&change != &timeline.changes.front()) {
+        key = std::max({change.time_us, 0}, std::pair(key.first, key.second + 1));
+      }
+      NetworkChange& step = steps[key];
+      step.earliest_us = std::min(step.earliest_us, change.time_us);
+      step.changes.emplace_back(area, &change);
+    }
   }
-  return feed_history;
+  return steps;
 }
 
-bool is_retraction(const StoredObject& object) {
-  return parse_proto<pb::RoutingHistory>(object.content.view()).format_version() ==
-         kHistoryRetractionFormatVersion;
-}
-
-Topology read_last_topology(const StoredObject& object, size_t router_count) {
-  const pb::RoutingHistory feed_history = parse_feed_history(object);
-  Topology topology;
-  apply_links(feed_history.initial_links(), router_count, topology);
-  for (const auto& event : feed_history.events()) {
-    apply_links(event.links(), router_count, topology);
-  }
-  return topology;
+void apply_change(const AreaChange& change, std::vector<Link>& links) {
+  Topology topology{{}, change.is_whole_state ? std::vector<Link>() : std::move(links)};
+  for (const Link& link : change.links) topology.set_link(link);
+  links = std::move(topology.links);
 }
 
 }  // namespace
@@ -47,33 +52,12 @@ HistoryBuilder::HistoryBuilder(const Timing& timing, const Topology& initial_top
 
 EpochHistoryPointer HistoryBuilder::build_history(const EpochSnapshot& snapshot) {
   auto history = std::make_shared<EpochHistory>();
-  try {
-    bool is_observed = false;
-    bool is_spanned = false;
-    bool is_retracted = false;
-    for (const StoredObject& object : snapshot.objects) {
-      if (object.id.kind != ObjectKind::kRoutingHistory) continue;
-      if (is_retraction(object)) {
-        is_retracted = is_retracted || object.id.epoch == snapshot.epoch;
-        continue;
-      }
-      if (object.id.epoch < snapshot.epoch) {
-        add_period(read_last_topology(object, is_edge_.size()), 0, 0, *history);
-        continue;
-      }
-      is_observed = true;
-      is_spanned = add_feed_history(object, *history) || is_spanned;
-    }
-    if (is_retracted)
-      throw InputError("the topology feed found later that it may have missed a change");
-    if (!is_observed) throw InputError("the topology feed has saved no history");
-    if (!is_spanned) throw InputError("the topology feed observed only part of the epoch");
-    return history;
-  } catch (const InputError& error) {
-    history->incomplete_reason = error.what();
-  }
+  const auto timelines = read_area_timelines(timing_, snapshot, is_edge_.size());
+  history->incomplete_reason = find_incomplete_reason(timelines);
+  add_periods(snapshot.epoch, timelines, *history);
+  if (history->is_complete()) return history;
 
-  if (history->states.empty()) add_period(initial_topology_, 0, 0, *history);
+  if (history->states.empty()) add_state(initial_topology_.links, *history);
   history->periods.clear();
   for (size_t state_index = 0; state_index < history->states.size(); ++state_index) {
     history->periods.push_back(
@@ -82,48 +66,60 @@ EpochHistoryPointer HistoryBuilder::build_history(const EpochSnapshot& snapshot)
   return history;
 }
 
-bool HistoryBuilder::add_feed_history(const StoredObject& object, EpochHistory& history) {
-  const pb::RoutingHistory feed_history = parse_feed_history(object);
-  const int64_t error_us = feed_history.time_error_us();
-  if (error_us < 0 || error_us > kMaxTimeErrorUs) {
-    throw InputError("routing history has time_error_us {}", error_us);
+std::string HistoryBuilder::find_incomplete_reason(
+    const std::map<AreaId, AreaTimeline>& timelines) const {
+  std::vector<size_t> area_counts(is_edge_.size());
+  std::map<RouterId, AreaId> borders;
+  for (const auto& [area, timeline] : timelines) {
+    if (!timeline.incomplete_reason.empty()) {
+      return timeline.incomplete_reason +
+             (timelines.size() > 1 ? fmt::format(" in area {}", area) : "");
+    }
+    std::vector<bool> is_member(is_edge_.size());
+    for (const AreaChange& change : timeline.changes) {
+      for (const Link& link : change.links) {
+        if (!link.is_up) continue;
+        if (!is_member[link.source]) ++area_counts[link.source];
+        is_member[link.source] = true;
+        if (std::ranges::any_of(link.areas, &LinkArea::is_source_border)) {
+          borders[link.source] = area;
+        }
+      }
+    }
   }
-  const int64_t margin_us = timing_.get_guard_us() + error_us;
-  const int64_t first_us = timing_.get_start_us(object.id.epoch) - margin_us;
-  const int64_t last_us = timing_.get_end_us(object.id.epoch) + margin_us;
-  Topology topology;
-  apply_links(feed_history.initial_links(), is_edge_.size(), topology);
-  int64_t begin_us = feed_history.begin_us();
-  const auto end_period = [&](int64_t end_us) {
-    if (end_us < begin_us) {
-      throw InputError("routing history goes back from time {} to {}", begin_us, end_us);
+  // A border router's other area may have no other router, so the deployment must name one.
+  for (const Link& link : initial_topology_.links) {
+    if (borders.contains(link.source) && area_counts[link.source] == 1 &&
+        area_counts[link.target] == 0) {
+      return fmt::format("no topology feed observes an area that borders area {}",
+                         borders.at(link.source));
     }
-    if (end_us >= first_us && begin_us <= last_us) {
-      add_period(topology, std::max(begin_us, first_us) - error_us,
-                 std::min(end_us, last_us) + error_us, history);
-    }
-    begin_us = end_us;
-  };
-  for (int index = 0; index < feed_history.events_size(); ++index) {
-    const pb::LinkEvent& event = feed_history.events(index);
-    if (index > 0 && event.number() != feed_history.events(index - 1).number() + 1) {
-      throw InputError("routing history lacks the event before number {}", event.number());
-    }
-    end_period(event.time_us());
-    apply_links(event.links(), is_edge_.size(), topology);
   }
-  end_period(feed_history.end_us());
-  return feed_history.begin_us() <= first_us && feed_history.end_us() >= last_us;
+  return {};
 }
 
-void HistoryBuilder::add_period(const Topology& topology, int64_t begin_us, int64_t end_us,
-                                EpochHistory& history) {
-  std::vector<Link> links = topology.links;
+void HistoryBuilder::add_periods(Epoch epoch, const std::map<AreaId, AreaTimeline>& timelines,
+                                 EpochHistory& history) {
+  int64_t error_us = 0;
+  for (const auto& [area, timeline] : timelines) {
+    error_us = std::max(error_us, timeline.time_error_us);
+  }
+  const int64_t last_us = timing_.get_end_us(epoch) + timing_.get_guard_us() + error_us;
+  LinksByArea links;
+  for (const auto& [key, step] : interleave_changes(timelines)) {
+    if (!history.periods.empty()) history.periods.back().end_us = key.first + error_us;
+    for (const auto& [area, change] : step.changes) apply_change(*change, links[area]);
+    history.periods.push_back(
+        {step.earliest_us - error_us, last_us + error_us, add_state(unite_areas(links), history)});
+  }
+}
+
+size_t HistoryBuilder::add_state(std::vector<Link> links, EpochHistory& history) {
   std::erase_if(links, [](const Link& link) { return !link.is_up; });
   const auto state_index = static_cast<size_t>(
       std::ranges::find(history.states, links, &RoutingState::get_links) - history.states.begin());
   if (state_index == history.states.size()) history.states.push_back(get_state(std::move(links)));
-  history.periods.push_back({begin_us, end_us, state_index});
+  return state_index;
 }
 
 RoutingStatePointer HistoryBuilder::get_state(std::vector<Link> links) {

@@ -4,6 +4,7 @@
 #include <mutex>
 #include <vector>
 
+#include "collector/history/area_timeline.h"
 #include "collector/history/epoch_history.h"
 #include "common/base/time.h"
 #include "common/protocol/object_store.h"
@@ -18,17 +19,17 @@ class HistoryBuilder {
   HistoryBuilder(const Timing& timing, const Topology& initial_topology, std::vector<bool> is_edge);
 
   // Reads the RoutingHistory objects of `snapshot`, on which alone the result depends. The history
-  // is complete if one feed process observed the epoch and its guard intervals.
+  // is complete if feeds observed every area for the epoch and its guard intervals.
   //
   // A RoutingHistory object of an earlier epoch, which the caller may add, contributes its last
   // state. Without any such object, the only state is the initial topology.
   EpochHistoryPointer build_history(const EpochSnapshot& snapshot);
 
  private:
-  // Returns whether `object` spans the epoch and its guard intervals. Throws InputError.
-  bool add_feed_history(const StoredObject& object, EpochHistory& history);
-  void add_period(const Topology& topology, int64_t begin_us, int64_t end_us,
-                  EpochHistory& history);
+  std::string find_incomplete_reason(const std::map<AreaId, AreaTimeline>& timelines) const;
+  void add_periods(Epoch epoch, const std::map<AreaId, AreaTimeline>& timelines,
+                   EpochHistory& history);
+  size_t add_state(std::vector<Link> links, EpochHistory& history);
   RoutingStatePointer get_state(std::vector<Link> links);
 
   const Timing timing_;

@@ -22,7 +22,8 @@ class RoutingState {
   const Routing& get_routing() const { return routing_; }
 
   // The edge routers that have a route ending with the hops of `context`, ascending. It needs the
-  // routes to one target only. `context.previous` must be a router.
+  // routes to one target only, and is valid only without areas. `context.previous` must be a
+  // router.
   std::vector<RouterId> find_ingress_routers(const Context& context) const;
 
  private:

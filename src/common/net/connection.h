@@ -52,6 +52,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   size_t get_queued_bytes() const { return queued_bytes_; }
   // Empty on the server side until the handshake ends.
   std::optional<NodeId> get_peer() const { return peer_; }
+  // Only within ConnectionObserver::handle_open.
+  void set_peer_index(uint16_t index) { peer_->index = index; }
   // Valid once the handshake has ended.
   Release get_release() const { return release_; }
   const Address& get_remote_address() const { return remote_address_; }

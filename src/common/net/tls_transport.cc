@@ -15,6 +15,7 @@ constexpr size_t kMaxServerQueueBytes = 2 * kMaxMessageBytes;
 // Linux limits a connection's send buffer to 4 MiB, which allows about 25 MB/s at 80 ms.
 constexpr size_t kMaxCopyConnectionCount = 7;
 constexpr size_t kCongestedQueueBytes = size_t{1} << 20;
+constexpr uint16_t kMaxFeedCount = 1024;  // A further feed replaces the last one.
 
 asio::ssl::context create_tls_context(const TlsFiles& files) {
   asio::ssl::context context = load_tls_context(files);
@@ -139,7 +140,12 @@ bool TlsTransport::is_key_revoked(const std::string& key_digest) {
 }
 
 void TlsTransport::handle_open(const std::shared_ptr<Connection>& connection) {
-  const NodeId node = *connection->get_peer();
+  NodeId node = *connection->get_peer();
+  if (node.role == Role::kFeed) {
+    // All feeds have one certificate, so only their connections tell them apart.
+    while (peers_[node].connection && node.index < kMaxFeedCount - 1) ++node.index;
+    connection->set_peer_index(node.index);
+  }
   peers_[node].release = connection->get_release();
   if (std::ranges::count(peers_[node].copy_connections, connection) > 0) return;
   const auto previous = std::exchange(peers_[node].connection, connection);

@@ -6,7 +6,6 @@
 namespace flowstitch {
 
 inline constexpr uint32_t kManifestFormatVersion = 2;
-inline constexpr uint32_t kRoutingHistoryFormatVersion = 1;
 
 // Rises whenever the same objects can merge to other flows. That changes every revision, and so
 // outdates overlays and billing totals. Release 0.1.0 has version 0.

@@ -97,7 +97,7 @@ void check_tables(const Deployment& deployment, const Revision& revision,
   const bool undoes_rename = router != revision.get_deployment().routers.end();
   const auto index =
       parse_proto<pb::RevisionIndex>(parse_proto<pb::Revision>(reports.revision()).index());
-  for (const std::string name : {kInterfacesFileName, kOspfRoutersFileName}) {
+  for (const std::string name : kHostTableFileNames) {
     if (new_tables.contains(name)) continue;
     const fs::path path = get_authority_directory(deployment) / name;
     const auto digest = index.digests().find(name);

@@ -22,7 +22,7 @@ constexpr const char* kSignaturePrefix = "flowstitch revision\n";
 
 // Hosts may have tables of their own, so a revision has only those that `publish` was given.
 fs::path get_source_path(const Deployment& deployment, const PublishedFile& file) {
-  const bool is_table = file.path == kInterfacesFileName || file.path == kOspfRoutersFileName;
+  const bool is_table = std::ranges::count(kHostTableFileNames, file.path) > 0;
   return (is_table ? get_authority_directory(deployment) : fs::path(deployment.directory)) /
          file.path;
 }
@@ -47,7 +47,9 @@ std::vector<PublishedFile> list_published_files(const Deployment& deployment, No
     files.push_back({kInterfacesFileName});
     add_file(directory / kHashKeysFileName, kSecret);
   }
-  if (node.role == Role::kFeed) files.push_back({kOspfRoutersFileName});
+  if (node.role == Role::kFeed) {
+    files.insert(files.end(), {{kOspfRoutersFileName}, {kIsisRoutersFileName}});
+  }
   if (node.role != Role::kController) return files;
   files.push_back({kDemandsFileName});
   add_file(deployment.get_etcd_tls_files(directory).certificate_path, kCertificate);

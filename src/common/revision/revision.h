@@ -19,6 +19,10 @@ inline constexpr const char* kAccessFileName = "access.toml";
 inline constexpr const char* kDemandsFileName = "demands.csv";
 inline constexpr const char* kInterfacesFileName = "interfaces.csv";
 inline constexpr const char* kOspfRoutersFileName = "ospf-routers.csv";
+inline constexpr const char* kIsisRoutersFileName = "isis-routers.csv";
+// The tables that `publish` takes as options.
+inline constexpr std::array kHostTableFileNames = {kInterfacesFileName, kOspfRoutersFileName,
+                                                   kIsisRoutersFileName};
 
 struct PublishedFile {
   enum class Kind {
@@ -38,7 +42,7 @@ std::vector<PublishedFile> list_published_files(const Deployment& deployment, No
 // The tables of all roles. Nodes that share a host share deployment.toml, so each must also update
 // the others' tables, which name its routers.
 inline constexpr std::array kTableFileNames = {kDemandsFileName, kInterfacesFileName,
-                                               kOspfRoutersFileName};
+                                               kOspfRoutersFileName, kIsisRoutersFileName};
 
 // Combines the results of compute_digest for deployment.toml, initial-topology.toml and
 // access.toml.

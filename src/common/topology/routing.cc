@@ -1,10 +1,12 @@
 #include "common/topology/routing.h"
 
 #include <algorithm>
+#include <functional>
 #include <iterator>
 #include <optional>
 #include <utility>
 
+#include "common/topology/area_graph.h"
 #include "common/topology/distance_update.h"
 #include "common/topology/link_graph.h"
 
@@ -69,7 +71,11 @@ struct Routing::State {
         graph(topology.get_router_count(), links),
         block_shift(choose_block_shift(graph)),
         slots(topology.get_router_count()),
-        ready_routes(slots.size()) {}
+        ready_routes(slots.size()) {
+    if (std::ranges::any_of(links, [](const Link& link) { return !link.areas.empty(); })) {
+      area_graph.emplace(slots.size(), links);
+    }
+  }
 
   void set_previous(const std::shared_ptr<State>& state);
   RoutesPointer compute_routes(RouterId target) const;
@@ -91,6 +97,7 @@ struct Routing::State {
 
   const std::vector<Link> links;
   const LinkGraph graph;
+  std::optional<AreaGraph> area_graph;
   const int block_shift;
   std::vector<Slot> slots;
   std::vector<std::atomic<const TargetRoutes*>> ready_routes;
@@ -101,6 +108,7 @@ struct Routing::State {
 void Routing::State::set_previous(const std::shared_ptr<State>& state) {
   if (state->slots.size() != slots.size() || state->block_shift != block_shift) return;
   previous = state;
+  if (area_graph || state->area_graph) return;
   for (RouterId router = 0; router < slots.size(); ++router) {
     if (graph.accepts_traffic(router, kNoRouter) !=
         state->graph.accepts_traffic(router, kNoRouter)) {
@@ -118,6 +126,11 @@ RoutesPointer Routing::State::compute_routes(RouterId target) const {
   if (old_state && old_state->ready_routes[target].load(std::memory_order_acquire) != nullptr) {
     old_routes = old_state->slots[target].routes;
     if (changes) return update_routes(old_state->graph, old_routes);
+  }
+  if (area_graph) {
+    const AreaGraph::Routes routes = area_graph->find_routes(target);
+    return build_routes(target, old_routes,
+                        std::bind_front(&AreaGraph::Routes::append_next_hops, &routes));
   }
   const std::vector<uint64_t> distances = graph.find_distances(target);
   return build_routes(target, old_routes, [&](RouterId router, std::vector<RouterId>& hops) {
@@ -196,5 +209,7 @@ std::vector<RouterId> Routing::find_changed_targets(const Routing& other,
 const std::vector<Link>& Routing::get_links() const { return state_->links; }
 
 const LinkGraph& Routing::get_graph() const { return state_->graph; }
+
+bool Routing::has_areas() const { return state_->area_graph.has_value(); }
 
 }  // namespace flowstitch

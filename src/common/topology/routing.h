@@ -59,6 +59,8 @@ class Routing {
   // The links that are up, sorted by (source, target).
   const std::vector<Link>& get_links() const;
   const LinkGraph& get_graph() const;
+  // Without areas, a prefix of a route is a route to its last router.
+  bool has_areas() const;
 
  private:
   struct State;

@@ -119,13 +119,13 @@ bool Controller::is_feed_silent(int64_t now_us) const {
   return has_elapsed(now_us, last_feed_update_us_, kFeedTimeoutUs);
 }
 
-// An incarnation is a start time, so it falls if the feed's clock was corrected. A delayed message
-// of a former process differs from that case in that the present process keeps sending.
 void Controller::handle_feed_update(int64_t now_us, const pb::TopologyUpdate& update) {
-  if (update.incarnation() < feed_position_.first && !is_feed_silent(now_us)) return;
-  const RoutesPointer former_routes = routes_;
-  apply_topology(update);
-  if (leader_ && routes_ != former_routes) leader_->handle_link_event(now_us, update);
+  if (const auto merged = feeds_.add_update(now_us, update, config_.get_router_count())) {
+    const RoutesPointer former_routes = routes_;
+    apply_topology(*merged);
+    if (leader_ && routes_ != former_routes) leader_->handle_link_event(now_us, *merged);
+  }
+  if (!feeds_.is_followed(update)) return;
   last_feed_update_us_ = now_us;
   feed_clock_offset_us_ = update.time_us() - now_us;
 }

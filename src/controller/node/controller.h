@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "common/protocol/link_states_merger.h"
 #include "controller/node/endpoint_directory.h"
 #include "controller/node/leader.h"
 
@@ -65,6 +66,7 @@ class Controller : public StateMachine {
   std::unique_ptr<Leader> leader_;
 
   RoutesPointer routes_;
+  LinkStatesMerger feeds_;
   FeedPosition feed_position_;  // In force.
   int64_t last_feed_update_us_ = 0;
   int64_t feed_clock_offset_us_ = 0;

@@ -4,8 +4,8 @@
 
 #include "collector/history/history_builder.h"
 #include "collector/history/route_proof.h"
-#include "common/protocol/history_retraction.h"
 #include "common/protocol/routing.pb.h"
+#include "common/protocol/routing_history.h"
 #include "tests/collector/history/reference_paths.h"
 #include "tests/support/epoch_inputs.h"
 
@@ -214,8 +214,8 @@ TEST_F(SquareHistoryTest, IsIncompleteWithAMissingEventNumber) {
 TEST_F(SquareHistoryTest, IsIncompleteWithAnUnknownRouterOrFormat) {
   inputs_.add_link_event(1, {0, 4});
   expect_incomplete("among 4 routers");
-  inputs_.history.set_format_version(3);
-  expect_incomplete("format version 3");
+  inputs_.history.set_format_version(4);
+  expect_incomplete("format version 4");
 }
 
 TEST_F(SquareHistoryTest, WidensPeriodsByTheTimeError) {

@@ -8,7 +8,7 @@ namespace flowstitch::testbed {
 inline Scenario make_square_scenario(double flow_count) {
   Scenario scenario{.seed = 7, .epoch_us = 4 * kSecondUs, .epoch_count = 3};
   scenario.topology.router_names = {"a", "b", "c", "d"};
-  for (const Link link : {Link{0, 1}, Link{0, 2}, Link{1, 3}, Link{2, 3}}) {
+  for (const Link& link : {Link{0, 1}, Link{0, 2}, Link{1, 3}, Link{2, 3}}) {
     scenario.topology.set_link(link);
     scenario.topology.set_link({link.target, link.source});
   }
