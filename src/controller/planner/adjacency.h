@@ -26,6 +26,7 @@ class AdjacencyLists {
   std::span<const Value> operator[](size_t key) const {
     return {values_.data() + offsets_[key], values_.data() + offsets_[key + 1]};
   }
+  std::span<const Value> get_values() const { return values_; }
 
  private:
   std::vector<uint32_t> offsets_;

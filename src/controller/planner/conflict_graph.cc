@@ -5,8 +5,6 @@
 #include <bit>
 #include <memory>
 
-#include "controller/planner/adjacency.h"
-
 namespace flowstitch::controller {
 namespace {
 
@@ -18,46 +16,12 @@ void visit_bits(uint64_t word, const Visitor& visit) {
   for (; word != 0; word &= word - 1) visit(std::countr_zero(word));
 }
 
-// The routed contexts, grouped by the vertex from which a walk in one direction enters them.
-struct WalkIndex {
-  struct Step {
-    ContextId id;
-    VertexId next;
-  };
-
-  WalkIndex(const ContextGraph& graph, VertexId ContextArc::*from, VertexId ContextArc::*to)
-      : steps(graph.get_vertex_count(), [&](const auto& add) {
-          for (ContextId id = 0; id < graph.get_routed_count(); ++id) {
-            add(graph.get_arc(id).*from, Step{id, graph.get_arc(id).*to});
-          }
-        }) {}
-
-  AdjacencyLists<Step> steps;
-};
-
-// By block of 64 targets and by routed context, one bit for each target that the context leads to.
-std::vector<std::vector<uint64_t>> compute_target_sets(const ContextGraph& graph) {
-  const std::vector<RouterId>& targets = graph.get_endpoints().edge_routers;
-  std::vector<std::vector<uint64_t>> sets((targets.size() + kWordBitCount - 1) / kWordBitCount);
-  run_tasks(sets.size(), graph.get_threads(), [&](size_t block, size_t) {
-    sets[block].resize(graph.get_routed_count());
-    const size_t first = block * kWordBitCount;
-    for (size_t bit = 0; bit < std::min(kWordBitCount, targets.size() - first); ++bit) {
-      for (const ContextId id : graph.get_contexts_toward(targets[first + bit])) {
-        sets[block][id] |= uint64_t{1} << bit;
-      }
-    }
-  });
-  return sets;
-}
-
 // Forwarding depends on the target alone, so two contexts share a path exactly if the contexts of
 // one target connect them. One walk serves 64 targets, and 64 roots that share a vertex.
 class ConflictSearch {
  public:
-  ConflictSearch(const ContextGraph& graph, std::span<const std::vector<uint64_t>> target_sets)
-      : target_sets_(target_sets),
-        reached_targets_(graph.get_vertex_count()),
+  explicit ConflictSearch(const ContextGraph& graph)
+      : reached_targets_(graph.get_vertex_count()),
         root_sets_(graph.get_routed_count()),
         found_words_(graph.get_routed_count() / kWordBitCount + 1),
         latest_roots_(graph.get_routed_count(), kNoContext) {}
@@ -69,18 +33,18 @@ class ConflictSearch {
   }
 
   // Adds the contexts beyond `vertex` to the lists of `roots`, which end at it.
-  void add_conflicts(const WalkIndex& index, VertexId vertex,
-                     std::span<const WalkIndex::Step> roots) {
+  void add_conflicts(const WalkIndex& index, VertexId vertex, std::span<const ContextId> roots) {
     if (index.steps[vertex].empty()) return;
     for (size_t first = 0; first < roots.size(); first += kWordBitCount) {
       const std::span chunk = roots.subspan(first, std::min(kWordBitCount, roots.size() - first));
-      for (const std::vector<uint64_t>& sets : target_sets_) walk_block(index, vertex, chunk, sets);
+      for (const std::vector<uint64_t>& sets : index.target_sets)
+        walk_block(index, vertex, chunk, sets);
       for (size_t word = 0; word < found_words_.size(); ++word) {
         if (found_words_[word] == 0) continue;
         visit_bits(std::exchange(found_words_[word], 0), [&](int bit) {
           const auto id = static_cast<ContextId>(word * kWordBitCount + bit);
           visit_bits(std::exchange(root_sets_[id], 0),
-                     [&](int root) { lists_[chunk[root].id - first_id_].push_back(id); });
+                     [&](int root) { lists_[chunk[root] - first_id_].push_back(id); });
         });
       }
     }
@@ -107,12 +71,12 @@ class ConflictSearch {
     uint64_t roots;  // Those that lead to one of `targets`.
   };
 
-  void walk_block(const WalkIndex& index, VertexId start, std::span<const WalkIndex::Step> roots,
+  void walk_block(const WalkIndex& index, VertexId start, std::span<const ContextId> roots,
                   const std::vector<uint64_t>& sets) {
     std::array<uint64_t, kWordBitCount> roots_by_target{};
     Visit first{start, 0, 0};
     for (size_t root = 0; root < roots.size(); ++root) {
-      const uint64_t targets = sets[roots[root].id];
+      const uint64_t targets = sets[index.positions[roots[root]]];
       if (targets == 0) continue;
       first.targets |= targets;
       first.roots |= uint64_t{1} << root;
@@ -122,9 +86,10 @@ class ConflictSearch {
     queue_.assign(1, first);
     for (size_t position = 0; position < queue_.size(); ++position) {
       const Visit visit = queue_[position];
-      for (const auto& [id, next] : index.steps[visit.vertex]) {
-        const uint64_t targets = visit.targets & sets[id];
+      for (const WalkIndex::Step& step : index.steps[visit.vertex]) {
+        const uint64_t targets = visit.targets & sets[index.get_position(step)];
         if (targets == 0) continue;
+        const auto [id, next] = step;
         uint64_t root_set = visit.roots;
         if (targets != visit.targets && !std::has_single_bit(root_set)) {
           root_set = 0;
@@ -134,13 +99,14 @@ class ConflictSearch {
         found_words_[id / kWordBitCount] |= uint64_t{1} << id % kWordBitCount;
         if (index.steps[next].empty() || (targets & ~reached_targets_[next]) == 0) continue;
         reached_targets_[next] |= targets;
+        __builtin_prefetch(index.steps[next].data());
+        __builtin_prefetch(&sets[index.get_position(index.steps[next][0])]);
         queue_.push_back({next, targets, root_set});
       }
     }
     for (const Visit& visit : queue_) reached_targets_[visit.vertex] = 0;
   }
 
-  std::span<const std::vector<uint64_t>> target_sets_;
   std::vector<uint64_t> reached_targets_;  // By vertex.
   std::vector<uint64_t> root_sets_;        // By context.
   std::vector<uint64_t> found_words_;      // One bit per context with a root.
@@ -184,46 +150,74 @@ void ConflictGraph::assign_subgraph(const ConflictGraph& graph, std::span<const 
   }
 }
 
-bool ConflictGraph::find_conflicts(const ContextGraph& graph, const DeadlineCheck& is_expired) {
-  const std::vector<std::vector<uint64_t>> target_sets = compute_target_sets(graph);
-  const WalkIndex downstream(graph, &ContextArc::tail, &ContextArc::head);
-  const WalkIndex upstream(graph, &ContextArc::head, &ContextArc::tail);
-  lists_.assign(graph.get_routed_count(), {});
-  buffers_.resize(graph.get_router_count());
-  std::vector<std::unique_ptr<ConflictSearch>> searches(graph.get_threads().thread_count);
+ConflictFinder::ConflictFinder(const ContextGraph& graph)
+    : graph_(graph),
+      downstream_(graph, &ContextArc::tail, &ContextArc::head),
+      upstream_(graph, &ContextArc::head, &ContextArc::tail) {
+  const std::vector<RouterId>& targets = graph.get_endpoints().edge_routers;
+  const size_t block_count = (targets.size() + kWordBitCount - 1) / kWordBitCount;
+  downstream_.target_sets.resize(block_count);
+  upstream_.target_sets.resize(block_count);
+  run_tasks(block_count, graph.get_threads(), [&](size_t block, size_t) {
+    std::vector<uint64_t> sets(graph.get_routed_count());
+    const size_t first = block * kWordBitCount;
+    for (size_t bit = 0; bit < std::min(kWordBitCount, targets.size() - first); ++bit) {
+      for (const ContextId id : graph.get_contexts_toward(targets[first + bit])) {
+        sets[id] |= uint64_t{1} << bit;
+      }
+    }
+    for (WalkIndex* index : {&downstream_, &upstream_}) {
+      index->target_sets[block].reserve(sets.size());
+      for (const WalkIndex::Step& step : index->steps.get_values()) {
+        index->target_sets[block].push_back(sets[step.id]);
+      }
+    }
+  });
+}
+
+bool ConflictFinder::find_conflicts(const std::function<bool(ContextId)>& is_selected,
+                                    const DeadlineCheck& is_expired, ConflictGraph& result) const {
+  result.lists_.assign(graph_.get_routed_count(), {});
+  result.buffers_.resize(graph_.get_router_count());
+  std::vector<std::unique_ptr<ConflictSearch>> searches(graph_.get_threads().thread_count);
   std::atomic<size_t> entry_count = 0;
   std::atomic<bool> is_abandoned = false;
-  run_tasks(graph.get_router_count(), graph.get_threads(), [&](size_t router, size_t thread) {
+  run_tasks(graph_.get_router_count(), graph_.get_threads(), [&](size_t router, size_t thread) {
     if (entry_count > kMaxConflictEntryCount || (is_expired && is_expired())) is_abandoned = true;
     if (is_abandoned) return;
-    if (!searches[thread]) searches[thread] = std::make_unique<ConflictSearch>(graph, target_sets);
+    if (!searches[thread]) searches[thread] = std::make_unique<ConflictSearch>(graph_);
     ConflictSearch& search = *searches[thread];
-    const auto [first_id, end_id] = graph.get_routed_interval(router);
+    const auto [first_id, end_id] = graph_.get_routed_interval(router);
     search.start_router(first_id, end_id);
+    std::vector<ContextId> roots;
+    const auto add_conflicts = [&](const WalkIndex& index, VertexId vertex,
+                                   const WalkIndex& opposite) {
+      roots.clear();
+      for (const WalkIndex::Step& step : opposite.steps[vertex]) {
+        if (is_selected(step.id)) roots.push_back(step.id);
+      }
+      search.add_conflicts(index, vertex, roots);
+    };
     for (ContextId id = first_id; id < end_id; ++id) {
-      const auto [tail, head] = graph.get_arc(id);
-      if (upstream.steps[head][0].id == id) {
-        search.add_conflicts(downstream, head, upstream.steps[head]);
-      }
-      if (downstream.steps[tail][0].id == id) {
-        search.add_conflicts(upstream, tail, downstream.steps[tail]);
-      }
+      const auto [tail, head] = graph_.get_arc(id);
+      if (upstream_.steps[head][0].id == id) add_conflicts(downstream_, head, upstream_);
+      if (downstream_.steps[tail][0].id == id) add_conflicts(upstream_, tail, downstream_);
     }
     size_t capacity = 0;
     for (ContextId id = first_id; id < end_id; ++id) capacity += search.get_list_size(id);
-    std::vector<ContextId>& buffer = buffers_[router];
+    std::vector<ContextId>& buffer = result.buffers_[router];
     buffer.clear();
     buffer.reserve(capacity);
     for (ContextId id = first_id; id < end_id; ++id) {
       const size_t offset = buffer.size();
       search.append_list(id, buffer);
-      lists_[id] = std::span(buffer).subspan(offset);
+      result.lists_[id] = std::span(buffer).subspan(offset);
     }
     entry_count += buffer.size();
   });
   if (is_abandoned) {
-    lists_.clear();
-    buffers_.clear();
+    result.lists_.clear();
+    result.buffers_.clear();
   }
   return !is_abandoned;
 }

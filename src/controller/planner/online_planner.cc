@@ -19,8 +19,6 @@ namespace {
 constexpr double kDecisiveSaving = 0.5;
 // In a new overload, a level plan that saves this share is published at once.
 constexpr double kUrgentSaving = 0.05;
-// The traffic matrix values gaps, so a plan without any needs only one iteration per fit.
-constexpr int kLossyFitIterationCount = 3;
 // The room that the linear program leaves in a table, in standard deviations of random arrivals.
 constexpr double kBudgetMarginDeviationCount = 4;
 constexpr double kMaxBudgetMargin = 0.1;  // As a share of the budget.
@@ -115,8 +113,7 @@ void OnlinePlanner::set_topology(const Topology& topology) {
 }
 
 void OnlinePlanner::fit_traffic(std::span<const ContextLoad> loads) {
-  matrix_.fit_loads(get_graph(), index_routed_loads(get_graph(), loads),
-                    has_lossless_result_ ? 1 : kLossyFitIterationCount);
+  matrix_.fit_loads(get_graph(), index_routed_loads(get_graph(), loads), /*iteration_count=*/1);
   update_model();
 }
 
@@ -178,12 +175,11 @@ PlanAssessment OnlinePlanner::assess_current_ranges(const ControlObjective& obje
   return objective.assess_ranges(ranges, are_checked_ranges_overlapping_);
 }
 
-void OnlinePlanner::add_search_result(const RangesByContext& start, const DeadlineCheck& is_expired,
+void OnlinePlanner::add_search_result(const RangesByContext& start, const StageTimer& start_stage,
                                       PlanSelection& selection) {
-  if (const ConflictGraph* conflicts = routes_.get_conflicts({})) {
-    selection.add_ranges(
-        search_slices(selection.get_objective(), *conflicts, start, ++solve_count_, is_expired));
-  }
+  prepare_search();
+  selection.add_ranges(
+      search_slices(selection.get_objective(), routes_, start, ++solve_count_, start_stage()));
 }
 
 PlanImprovement OnlinePlanner::remove_overlaps(const ControlInput& input) {
@@ -194,9 +190,11 @@ PlanImprovement OnlinePlanner::remove_overlaps(const ControlInput& input) {
   const DeadlineCheck is_expired = [] { return true; };
   PlanSelection selection(objective);
   const std::optional<VertexLevels> levels = infer_levels(problem);
-  add_search_result(problem.current_ranges, is_expired, selection);
-  if (levels || !selection.has_plan())
+  selection.add_ranges(
+      search_slices(objective, routes_, problem.current_ranges, /*seed=*/0, is_expired));
+  if (levels || !selection.has_plan()) {
     selection.add_levels(OrderScope::kRouted, levels, is_expired);
+  }
   return {selection.build_plan(), assess_current_ranges(objective)};
 }
 
@@ -229,14 +227,14 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
       (input.target == nullptr && selection.saves_share(improvement.current, sufficient_saving));
   if (!are_levels_sufficient && input.target != nullptr) {
     RangesByContext target = index_ranges(get_graph(), *input.target);
-    add_search_result(target, start_stage(), selection);
+    add_search_result(target, start_stage, selection);
     clear_excluded_ranges(problem, target);
     selection.add_ranges(std::move(target));
   } else if (!are_levels_sufficient) {
     PlanSelection extended = selection;
     const bool is_current_cheapest = improvement.current.cost <= selection.get_cost();
     add_search_result(is_current_cheapest ? problem.current_ranges : selection.get_ranges(),
-                      start_stage(), extended);
+                      start_stage, extended);
     // A pattern plan spends every free slot on moves, which a short surge does not repay.
     const double min_saving = levels && input.is_overload_recent ? kDecisiveSaving : 0;
     if (!selection.has_plan() || extended.saves_share(selection.get_assessment(), min_saving)) {
@@ -250,7 +248,6 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
       infer_levels(
           PlanningProblem(get_graph(), input.network, improvement.plan.assignment, options_, {}));
   improvement.is_converged = selection.has_lossless_plan() || input.target != nullptr;
-  has_lossless_result_ = improvement.plan.assessment.evaluation.min_coverage >= kFullCoverage;
   return improvement;
 }
 

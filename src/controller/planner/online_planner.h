@@ -70,7 +70,7 @@ class OnlinePlanner {
   const ContextGraph& get_graph() const { return routes_.get_latest_graph(); }
   void update_model();
   PlanAssessment assess_current_ranges(const ControlObjective& objective);
-  void add_search_result(const RangesByContext& start, const DeadlineCheck& is_expired,
+  void add_search_result(const RangesByContext& start, const StageTimer& start_stage,
                          PlanSelection& selection);
 
   PlannerOptions options_;
@@ -82,7 +82,6 @@ class OnlinePlanner {
   // The current ranges of the last call, unless the routes have changed, and whether they overlap.
   RangesByContext checked_ranges_;
   bool are_checked_ranges_overlapping_ = false;
-  bool has_lossless_result_ = false;  // Of the last solve.
   uint32_t solve_count_ = 0;
 };
 

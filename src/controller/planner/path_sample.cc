@@ -1,6 +1,9 @@
 #include "controller/planner/path_sample.h"
 
+#include <iterator>
 #include <random>
+
+#include "controller/planner/parallel_passes.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -60,16 +63,24 @@ PathSample draw_path_sample(const ContextGraph& graph, const Routing& routing,
   if (total_count == 0) return sample;
   const double paths_per_flow =
       kSampledPathsPerRouter * static_cast<double>(graph.get_router_count()) / total_count;
-  std::minstd_rand random;
-  double due_path_count = 0.5;  // Systematic sampling: one path for each equal share of the flows.
-  for (const RouterId target : edge_routers) {
-    for (const RouterId source : edge_routers) {
-      due_path_count += paths_per_flow * matrix.get_flow_count(source, target);
-      while (due_path_count >= 1) {
-        add_pair_paths(graph, routing, {source, target}, random, sample);
-        due_path_count -= 1;
+  const auto draw_paths = [&](std::span<const RouterId> targets) {
+    PathSample part;
+    std::minstd_rand random(targets.empty() ? 1 : targets[0] + 1);
+    double due_path_count = 0.5;  // Systematic sampling: one path per equal share of the flows.
+    for (const RouterId target : targets) {
+      for (const RouterId source : edge_routers) {
+        due_path_count += paths_per_flow * matrix.get_flow_count(source, target);
+        while (due_path_count >= 1) {
+          add_pair_paths(graph, routing, {source, target}, random, part);
+          due_path_count -= 1;
+        }
       }
     }
+    return part;
+  };
+  for (PathSample& part : map_target_groups(graph, draw_paths)) {
+    std::ranges::move(part.planned_paths, std::back_inserter(sample.planned_paths));
+    std::ranges::move(part.unplanned_paths, std::back_inserter(sample.unplanned_paths));
   }
   return sample;
 }

@@ -119,23 +119,31 @@ Candidate find_best_candidate(const PlanningProblem& problem, const SolveClock& 
   if (best.evaluation.min_coverage >= kFullCoverage) return best;
   const ConflictGraph* conflicts = routes.get_conflicts(problem.deadline_check);
   if (conflicts == nullptr) return best;
-  const auto keep_better = [&](Candidate candidate) {
-    if (compute_plan_score(candidate.evaluation, problem.options) >
-        compute_plan_score(best.evaluation, problem.options) + kMinPatternGain)
-      best = std::move(candidate);
+  const auto is_better = [&](const Candidate& candidate, const Candidate& other) {
+    return compute_plan_score(candidate.evaluation, problem.options) >
+           compute_plan_score(other.evaluation, problem.options) + kMinPatternGain;
   };
-
+  const auto solve_slice_candidate = [&](const RangesByContext& start, bool is_start_refined) {
+    SlicePlan plan = solve_slices(problem, clock, routes, start, is_start_refined);
+    assign_spare_ranges(problem, plan.ranges);
+    return make_candidate(problem, std::move(plan.ranges), std::move(plan.budget_values));
+  };
   const bool has_pattern_start = problem.has_current_ranges && !infer_levels(problem);
-  SlicePlan slices =
-      solve_slices(problem, clock, *conflicts, has_pattern_start ? problem.current_ranges : ranges,
-                   has_pattern_start);
+  Candidate slices =
+      solve_slice_candidate(has_pattern_start ? problem.current_ranges : ranges, has_pattern_start);
+  // Small steps cannot undo the structure of a start that was made for other loads.
+  if (has_pattern_start && !problem.is_expired()) {
+    Candidate fresh = solve_slice_candidate(ranges, false);
+    if (is_better(fresh, slices)) slices = std::move(fresh);
+  }
   const SliceMasks start = round_to_slices(std::span(slices.ranges).first(conflicts->size()),
                                            problem.graph.get_threads());
-  assign_spare_ranges(problem, slices.ranges);
-  keep_better(make_candidate(problem, std::move(slices.ranges), std::move(slices.budget_values)));
+  if (is_better(slices, best)) best = std::move(slices);
   if (problem.is_expired()) return best;
   if (std::optional<PatternPlan> plan = solve_patterns(problem, clock, *conflicts, start)) {
-    keep_better(make_candidate(problem, std::move(plan->ranges), std::move(plan->budget_prices)));
+    Candidate exact =
+        make_candidate(problem, std::move(plan->ranges), std::move(plan->budget_prices));
+    if (is_better(exact, best)) best = std::move(exact);
   }
   return best;
 }

@@ -58,6 +58,7 @@ void RouteCache::set_topology(const Topology& topology) {
     return;
   }
   ContextGraph::check_size(topology);
+  finder_.reset();
   graph_.reset();
   Routing routing = routing_ && routing_->get_router_count() == topology.get_router_count()
                         ? Routing(topology, *routing_)
@@ -70,6 +71,7 @@ void RouteCache::set_topology(const Topology& topology) {
 }
 
 void RouteCache::build_graph(const Topology& topology, PathEndpoints endpoints) {
+  finder_.reset();
   has_conflicts_ = false;
   has_too_many_conflicts_ = false;
   graph_.emplace(topology, *routing_, std::move(endpoints), thread_count_);
@@ -101,10 +103,23 @@ const ContextGraph& RouteCache::get_graph(const Topology& topology, PathEndpoint
 
 const ConflictGraph* RouteCache::get_conflicts(const DeadlineCheck& is_expired) {
   if (!has_conflicts_ && !has_too_many_conflicts_) {
-    has_conflicts_ = conflicts_.find_conflicts(*graph_, is_expired);
+    if (!finder_) finder_.emplace(*graph_);
+    has_conflicts_ =
+        finder_->find_conflicts([](ContextId) { return true; }, is_expired, conflicts_);
     has_too_many_conflicts_ = !has_conflicts_ && !(is_expired && is_expired());
   }
   return has_conflicts_ ? &conflicts_ : nullptr;
+}
+
+const ConflictGraph* RouteCache::get_some_conflicts(std::span<const ContextId> ids) {
+  if (has_conflicts_ || ids.empty()) return &conflicts_;
+  std::vector<uint8_t> is_selected(graph_->get_routed_count());
+  for (const ContextId id : ids) is_selected[id] = 1;
+  if (!finder_) finder_.emplace(*graph_);
+  return finder_->find_conflicts([&](ContextId id) { return is_selected[id] != 0; }, {},
+                                 some_conflicts_)
+             ? &some_conflicts_
+             : nullptr;
 }
 
 std::vector<ContextLoad> RouteCache::compute_context_loads(const Topology& topology,

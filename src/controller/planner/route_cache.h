@@ -16,7 +16,7 @@ std::vector<double> route_ingress_flows(
     const ContextGraph& graph,
     const std::function<void(RouterId, std::span<double>)>& add_ingress_flows);
 
-// Each method invalidates earlier results, except that get_conflicts keeps the graph.
+// Each method invalidates earlier results, except that those for conflicts keep the graph.
 class RouteCache {
  public:
   explicit RouteCache(int thread_count = 1) : thread_count_(std::max(thread_count, 1)) {}
@@ -27,8 +27,11 @@ class RouteCache {
   const ContextGraph& get_latest_graph() const { return graph_.value(); }
   const Routing& get_latest_routing() const { return routing_.value(); }
 
-  // For the latest graph. Returns nullptr where ConflictGraph::find_conflicts fails.
+  // For the latest graph. Returns nullptr where ConflictFinder::find_conflicts fails.
   const ConflictGraph* get_conflicts(const DeadlineCheck& is_expired);
+  // The same without a deadline, but only the lists of `ids` need be complete. That is much faster
+  // if they are few. The next call invalidates the result.
+  const ConflictGraph* get_some_conflicts(std::span<const ContextId> ids);
 
   std::vector<ContextLoad> compute_context_loads(const Topology& topology,
                                                  std::span<const Demand> demands);
@@ -41,8 +44,10 @@ class RouteCache {
   std::vector<Link> links_;
   std::optional<Routing> routing_;
   std::optional<ContextGraph> graph_;
+  std::optional<ConflictFinder> finder_;
   ConflictGraph conflicts_;
-  bool has_conflicts_ = false;
+  bool has_conflicts_ = false;  // Of all contexts.
+  ConflictGraph some_conflicts_;
   bool has_too_many_conflicts_ = false;
 };
 

@@ -13,10 +13,14 @@ namespace {
 constexpr double kSliceWidth = 1.0 / kSliceCount;
 // Limits how far a path weight grows between two updates, as a power of e.
 constexpr double kMaxPathWeightExponent = 10;
-// A soft minimum neglects a few paths that are costly to cover in favor of many cheap ones. Adding
-// past widths shrinks that error by 1 + kHistoryWeight, without the small steps of a smaller scale.
-constexpr double kHistoryWeight = 3;
-constexpr double kHistoryStepFactor = 0.4;
+// A soft minimum neglects a few paths that are costly to cover in favor of many cheap ones, by
+// about three times its scale. With a smaller scale the search oscillates, unless the weights are
+// averaged over time. With prices, the path weights therefore mix both kinds.
+constexpr double kSharpWeightShare = 0.5;
+constexpr double kSharpScaleFactor = 0.25;
+constexpr double kMinPathScale = 1.0 / 600;  // With less, exp(-1 / scale) would underflow.
+constexpr double kSharpStepFactor = 1.3;
+constexpr double kMinSharpStep = 0.15;  // Smaller steps are combined, which saves passes.
 
 }  // namespace
 
@@ -34,7 +38,6 @@ SliceLoads::SliceLoads(const ControlObjective& objective, const RangesByContext&
       owned_counts_(masks.size()),
       pattern_counts_(masks.size()),
       path_values_(graph_.get_router_count()),
-      width_history_(masks.size()),
       path_weights_(masks.size()),
       decay_integrals_(2 * kSliceCount + 1) {
   for (ContextId id = 0; id < masks.size(); ++id) {
@@ -66,16 +69,7 @@ double SliceLoads::compute_table_value(RouterId router, const TableLoad& load) c
 }
 
 void SliceLoads::update_multipliers(double step) {
-  if (step > 0) {
-    const auto update_history = [&](double width, double& history) {
-      history += kHistoryStepFactor * step * (kHistoryWeight * width - history);
-    };
-    for (ContextId id = 0; id < width_history_.size(); ++id) {
-      update_history(kSliceWidth * pattern_counts_[id], width_history_[id]);
-    }
-    update_history(objective_.get_problem().options.min_coverage_cap - cut_count_ * kSliceWidth,
-                   cap_history_);
-  }
+  pending_step_ += step;
   for (size_t router = 0; router < state_.tables.size(); ++router) {
     State::Table& table = state_.tables[router];
     if (prices_ != nullptr) prices_->update_price(router, table.load.record_counts.next, step);
@@ -103,17 +97,28 @@ void SliceLoads::update_path_weights(double path_scale) {
       widths[id] = objective_.is_exempt(id)
                        ? 1
                        : kSliceWidth * (pattern_counts_[id] - shed_share * owned_counts_[id]);
-      widths[id] += width_history_[id];
     }
   });
-  path_weights_ = compute_soft_minimum_gradient(
-      graph_, widths, cap - cut_count_ * kSliceWidth + cap_history_, path_scale);
+  const double remaining_cap = cap - cut_count_ * kSliceWidth;
+  path_weights_ = compute_soft_minimum_gradient(graph_, widths, remaining_cap, path_scale);
+  if (const double step = std::min(kSharpStepFactor * pending_step_, 1.0); step >= kMinSharpStep) {
+    const std::vector<double> weights = compute_soft_minimum_gradient(
+        graph_, widths, remaining_cap, std::max(kSharpScaleFactor * path_scale, kMinPathScale));
+    if (sharp_weights_.empty()) sharp_weights_ = path_weights_;
+    visit_indexes(graph_.get_threads(), weights.size(), [&](size_t id) {
+      sharp_weights_[id] += step * (weights[id] - sharp_weights_[id]);
+    });
+    pending_step_ = 0;
+  }
   std::ranges::fill(state_.count_changes, 0);
   const double scale =
       objective_.get_forecast().worst_path_weight * std::max(objective_.get_flow_count(), 1.0);
   visit_routers([&](RouterId router, std::pair<ContextId, ContextId> ids) {
     double path_value = 0;
     for (ContextId id = ids.first; id < ids.second; ++id) {
+      if (!sharp_weights_.empty()) {
+        path_weights_[id] += kSharpWeightShare * (sharp_weights_[id] - path_weights_[id]);
+      }
       path_weights_[id] *= scale;
       path_value += path_weights_[id] * kSliceWidth * owned_counts_[id];
     }

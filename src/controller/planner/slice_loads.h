@@ -84,10 +84,9 @@ class SliceLoads {
   std::vector<int16_t> owned_counts_;    // By routed context.
   std::vector<int16_t> pattern_counts_;  // The same without the cuts.
   std::vector<double> path_values_;      // By router, the part of its flow count from path weights.
-  // Moving averages of the widths and the cap, which the soft minimum adds to the present ones.
-  std::vector<double> width_history_;
-  double cap_history_ = 0;
-  std::vector<double> path_weights_;  // By routed context.
+  std::vector<double> sharp_weights_;    // A moving average; empty before its first step.
+  double pending_step_ = 0;              // Of that average.
+  std::vector<double> path_weights_;     // By routed context.
   // By slice count, from -kSliceCount: the integral of a path weight's decay up to that count.
   std::vector<double> decay_integrals_;
 };

@@ -11,12 +11,15 @@ namespace flowstitch::controller {
 namespace {
 
 // See journal/first-order-planner.md for how results depend on these.
-constexpr double kSearchWorstPathWeight = 6;
-constexpr int kFirstRunLength = 16;
-constexpr int kFirstSweepCount = 8;
+constexpr int kFirstRunLength = 8;
+constexpr int kFirstSweepCount = 7;
 constexpr double kSweepCountFactor = 0.7;  // From one run length to the next.
 constexpr double kStageShareFactor = 0.7;
-constexpr double kPathScalePerRun = 2;    // In widths of a run.
+// The scale of the soft minimum, in widths of a run. It falls with each sweep over single slices.
+constexpr double kCoarsePathScale = 3;
+constexpr double kFirstPathScale = 1.5;
+constexpr double kLastPathScale = 0.6;
+constexpr double kPathScaleFactor = 0.75;
 constexpr double kStiffnessPerRun = 0.1;  // Times the number of runs.
 constexpr double kMultiplierStep = 1.2;
 constexpr size_t kWorkPerRun = 500'000;
@@ -43,37 +46,34 @@ RangesByContext coarsen_ranges(const ContextGraph& graph, const RangesByContext&
   return coarse;
 }
 
-double get_path_scale(int run_length) { return kPathScalePerRun * run_length / kSliceCount; }
-
 Forecast make_search_forecast(const PlanningProblem& problem) {
   Forecast forecast = make_steady_forecast(problem.input);
   forecast.extra_record_cost = 0;
-  forecast.worst_path_weight = kSearchWorstPathWeight;
   return forecast;
 }
 
 }  // namespace
 
-SlicePlan solve_slices(const PlanningProblem& problem, const SolveClock& clock,
-                       const ConflictGraph& conflicts, const RangesByContext& start,
-                       bool is_start_refined) {
+SlicePlan solve_slices(const PlanningProblem& problem, const SolveClock& clock, RouteCache& routes,
+                       const RangesByContext& start, bool is_start_refined) {
   const Forecast forecast = make_search_forecast(problem);
   const PathSample no_paths;
   const ControlObjective objective(problem, forecast, {}, problem.flow_counts, no_paths);
   BudgetPrices prices(problem);
   int length = is_start_refined ? 1 : kFirstRunLength;
   prices.set_stiffness(kStiffnessPerRun * kSliceCount / length);
-  SliceSearch search(objective, conflicts, coarsen_ranges(problem.graph, start, length), 1,
-                     &prices);
-  const auto run_sweep = [&](const DeadlineCheck& is_expired) {
+  SliceSearch search(objective, routes, coarsen_ranges(problem.graph, start, length), 1, &prices);
+  search.fill_all_gaps();
+  const auto run_sweep = [&](double path_scale, const DeadlineCheck& is_expired) {
     prices.set_stiffness(kStiffnessPerRun * kSliceCount / length);
-    search.run_sweep({length, get_path_scale(length), kWorkPerRun, kMultiplierStep}, is_expired);
+    search.run_sweep({length, path_scale * length / kSliceCount, kWorkPerRun, kMultiplierStep},
+                     is_expired);
   };
 
   SlicePlan best;
   std::vector<double> best_scores;
   const auto keep_better = [&] {
-    RangesByContext ranges = search.build_ranges_within_budgets(get_path_scale(1));
+    RangesByContext ranges = search.build_ranges_within_budgets(kFirstPathScale / kSliceCount);
     const double score = compute_plan_score(
         evaluate_ranges(problem, ranges, /*is_disjoint=*/!problem.options.allow_overlap),
         problem.options);
@@ -85,11 +85,14 @@ SlicePlan solve_slices(const PlanningProblem& problem, const SolveClock& clock,
     // Each of the remaining run lengths gets a little more time than the one before.
     const DeadlineCheck is_expired =
         clock.start_stage(kStageShareFactor / std::bit_width(unsigned(length)));
-    for (int sweep = 0; sweep < std::lround(sweep_count); ++sweep) run_sweep(is_expired);
+    for (int sweep = 0; sweep < std::lround(sweep_count); ++sweep)
+      run_sweep(kCoarsePathScale, is_expired);
     sweep_count *= kSweepCountFactor;
   }
+  double path_scale = kFirstPathScale;
   do {
-    run_sweep(problem.deadline_check);
+    run_sweep(path_scale, problem.deadline_check);
+    path_scale = std::max(kPathScaleFactor * path_scale, kLastPathScale);
     keep_better();
   } while (!problem.is_expired() &&
            (best_scores.size() <= kStallSweepCount ||

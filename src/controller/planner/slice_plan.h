@@ -5,8 +5,8 @@
 
 #include <vector>
 
-#include "controller/planner/conflict_graph.h"
 #include "controller/planner/planning_problem.h"
+#include "controller/planner/route_cache.h"
 #include "controller/planner/solve_clock.h"
 
 namespace flowstitch::controller {
@@ -17,8 +17,7 @@ struct SlicePlan {
 };
 
 // With `is_start_refined`, it keeps the slices of `start` instead of beginning with wide ones.
-SlicePlan solve_slices(const PlanningProblem& problem, const SolveClock& clock,
-                       const ConflictGraph& conflicts, const RangesByContext& start,
-                       bool is_start_refined);
+SlicePlan solve_slices(const PlanningProblem& problem, const SolveClock& clock, RouteCache& routes,
+                       const RangesByContext& start, bool is_start_refined);
 
 }  // namespace flowstitch::controller

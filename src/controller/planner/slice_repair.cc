@@ -2,9 +2,9 @@
 
 #include <algorithm>
 #include <queue>
+#include <tuple>
 
 #include "controller/planner/overlap.h"
-#include "controller/planner/parallel_passes.h"
 #include "controller/planner/pricing.h"
 
 namespace flowstitch::controller {
@@ -16,42 +16,9 @@ SliceSet make_single_slice(int slice, bool is_cut = false) {
   return SliceSet(SliceMask::make_interval(slice, slice + 1), is_cut);
 }
 
-// The contexts of active routers with a slice in `masks`, by descending value.
-Pattern rank_contexts(const SliceMasks& masks, const SliceLoads& loads) {
-  const PlanningProblem& problem = loads.get_objective().get_problem();
-  std::vector<std::pair<double, ContextId>> ranked;
-  for (ContextId id = 0; id < masks.size(); ++id) {
-    if (masks[id].is_empty() || !problem.can_gain_ranges(id)) continue;
-    ranked.emplace_back(-loads.get_context_value(id), id);
-  }
-  std::ranges::sort(ranked);
-  Pattern ids;
-  for (const auto& entry : ranked) ids.push_back(entry.second);
-  return ids;
-}
-
-SliceMasks unite_conflict_masks(const ContextGraph& graph, const SliceMasks& masks) {
-  return combine_parts(graph.get_threads(),
-                       std::vector{unite_path_masks(graph, masks, Direction::kUpstream),
-                                   unite_path_masks(graph, masks, Direction::kDownstream)},
-                       std::bit_or());
-}
-
-// Returns true if there was an overlap.
-bool remove_overlapping_slices(const ConflictGraph& conflicts, SliceMasks overlaps,
-                               SliceMasks& masks, SliceLoads& loads) {
-  const Pattern ids = rank_contexts(overlaps, loads);
-  for (const ContextId id : ids) {
-    const SliceMask kept = overlaps[id] & masks[id];
-    if (kept.is_empty()) continue;
-    for (const ContextId other : conflicts[id]) {
-      const SliceMask lost = masks[other] & kept;
-      if (lost.is_empty()) continue;
-      masks[other] ^= lost;
-      loads.apply_change(other, SliceSet(lost), -1);
-    }
-  }
-  return !ids.empty();
+bool is_gaining(ContextId id, const SliceSet& slices, const SliceLoads& loads) {
+  return loads.is_free_of_cost(id, slices) ||
+         loads.compute_gain(loads.get_state(), id, slices, 1) > 0;
 }
 
 // Returns the slices of `free_mask` that `id` takes, starting with those that it already holds.
@@ -61,10 +28,7 @@ SliceMask take_gaining_slices(ContextId id, const SliceMask& free_mask, SliceLoa
   for (const SliceMask& mask : {free_mask & held, free_mask & ~held}) {
     for (int slice = mask.find_slice(0); slice < kSliceCount; slice = mask.find_slice(slice + 1)) {
       const SliceSet slices = make_single_slice(slice);
-      if (!loads.is_free_of_cost(id, slices) &&
-          loads.compute_gain(loads.get_state(), id, slices, 1) <= 0) {
-        return taken;
-      }
+      if (!is_gaining(id, slices, loads)) return taken;
       loads.apply_change(id, slices, 1);
       taken |= slices.mask;
     }
@@ -116,25 +80,80 @@ bool trim_router(size_t router, int max_slice_count, const SliceMask& cut_mask, 
 
 }  // namespace
 
-void repair_patterns(const ConflictGraph& conflicts, const SliceMask& cut_mask, SliceMasks& masks,
-                     SliceLoads& loads) {
-  const ContextGraph& graph = loads.get_objective().get_problem().graph;
-  SliceMasks blocked = unite_conflict_masks(graph, masks);
-  SliceMasks overlaps(masks.size());
-  for (ContextId id = 0; id < masks.size(); ++id)
-    overlaps[id] = masks[id] & blocked[id] & ~cut_mask;
-  if (remove_overlapping_slices(conflicts, std::move(overlaps), masks, loads)) {
-    blocked = unite_conflict_masks(graph, masks);
-  }
-  SliceMasks free_masks(masks.size());
+void remove_overlapping_slices(RouteCache& routes, const SliceMask& cut_mask, SliceMasks& masks,
+                               SliceLoads& loads) {
+  SliceMasks overlaps = unite_path_masks(routes.get_latest_graph(), masks, Direction::kDownstream);
+  Pattern ids;
   for (ContextId id = 0; id < masks.size(); ++id) {
-    free_masks[id] = ~(blocked[id] | masks[id] | cut_mask);
+    overlaps[id] &= masks[id] & ~cut_mask;
+    if (!overlaps[id].is_empty()) ids.push_back(id);
   }
-  for (const ContextId id : rank_contexts(free_masks, loads)) {
-    const SliceMask taken = take_gaining_slices(id, free_masks[id], loads);
+  const auto remove_slices = [&](ContextId id, const SliceMask& mask) {
+    masks[id] ^= mask;
+    loads.apply_change(id, SliceSet(mask), -1);
+  };
+  const ConflictGraph* conflicts = routes.get_some_conflicts(ids);
+  if (conflicts == nullptr) {
+    for (const ContextId id : ids) remove_slices(id, overlaps[id]);
+    return;
+  }
+  std::vector<std::tuple<double, ContextId, ContextId>> pairs;  // The winner precedes the loser.
+  for (const ContextId id : ids) {
+    for (const ContextId other : (*conflicts)[id]) {
+      if ((overlaps[id] & masks[other]).is_empty()) continue;
+      const std::pair left(-loads.get_context_value(id), id);
+      const std::pair right(-loads.get_context_value(other), other);
+      const auto [winner, loser] = std::minmax(left, right);
+      pairs.emplace_back(winner.first, winner.second, loser.second);
+    }
+  }
+  std::ranges::sort(pairs);
+  for (const auto& [value, winner, loser] : pairs) {
+    const SliceMask common = masks[winner] & masks[loser] & ~cut_mask;
+    if (!common.is_empty()) remove_slices(loser, common);
+  }
+}
+
+SliceMasks find_released_slices(RouteCache& routes, const SliceMasks& former_masks,
+                                const SliceMasks& masks) {
+  Pattern ids;
+  for (ContextId id = 0; id < masks.size(); ++id) {
+    if (former_masks[id] != masks[id]) ids.push_back(id);
+  }
+  SliceMasks released(masks.size());
+  const ConflictGraph* conflicts = routes.get_some_conflicts(ids);
+  if (conflicts == nullptr) return released;
+  for (const ContextId id : ids) {
+    const SliceMask lost = former_masks[id] & ~masks[id];
+    for (const ContextId other : (*conflicts)[id]) released[other] |= lost;
+  }
+  return released;
+}
+
+void fill_gaps(RouteCache& routes, SliceMasks offered_masks, SliceMasks& masks, SliceLoads& loads) {
+  const PlanningProblem& problem = loads.get_objective().get_problem();
+  if (std::ranges::all_of(offered_masks, &SliceMask::is_empty)) return;
+  const SliceMasks upstream = unite_path_masks(problem.graph, masks, Direction::kUpstream);
+  const SliceMasks downstream = unite_path_masks(problem.graph, masks, Direction::kDownstream);
+  Pattern ids;
+  std::vector<double> values(masks.size());
+  for (ContextId id = 0; id < masks.size(); ++id) {
+    SliceMask& mask = offered_masks[id] &= ~(upstream[id] | downstream[id] | masks[id]);
+    if (mask.is_empty() || !problem.can_gain_ranges(id)) continue;
+    const SliceMask held = mask & loads.get_held_mask(id);
+    if (!is_gaining(id, make_single_slice((held.is_empty() ? mask : held).find_slice(0)), loads))
+      continue;
+    ids.push_back(id);
+    values[id] = loads.get_context_value(id);
+  }
+  std::ranges::stable_sort(ids, std::greater{}, [&](ContextId id) { return values[id]; });
+  const ConflictGraph* conflicts = routes.get_some_conflicts(ids);
+  if (conflicts == nullptr) return;
+  for (const ContextId id : ids) {
+    const SliceMask taken = take_gaining_slices(id, offered_masks[id], loads);
     if (taken.is_empty()) continue;
     masks[id] |= taken;
-    for (const ContextId other : conflicts[id]) free_masks[other] &= ~taken;
+    for (const ContextId other : (*conflicts)[id]) offered_masks[other] &= ~taken;
   }
 }
 

@@ -2,15 +2,23 @@
 // `masks`, which is indexed by routed context, and changes neither cuts nor frozen routers.
 #pragma once
 
-#include "controller/planner/conflict_graph.h"
+#include "controller/planner/route_cache.h"
 #include "controller/planner/slice_loads.h"
 
 namespace flowstitch::controller {
 
-// Of two owners on one path, the less valuable one loses the slice. Then each slice that no context
-// on any of a context's paths owns goes to that context, if that is a gain.
-void repair_patterns(const ConflictGraph& conflicts, const SliceMask& cut_mask, SliceMasks& masks,
-                     SliceLoads& loads);
+// Of two owners on one path, the less valuable one loses their common slices. In this and the next
+// two functions, the latest graph of `routes` must be that of `loads`.
+void remove_overlapping_slices(RouteCache& routes, const SliceMask& cut_mask, SliceMasks& masks,
+                               SliceLoads& loads);
+
+// By context, the slices that a context on its paths has in `former_masks` but not in `masks`.
+SliceMasks find_released_slices(RouteCache& routes, const SliceMasks& former_masks,
+                                const SliceMasks& masks);
+
+// Gives each context those of its `offered_masks` that no context on its paths owns, as far as that
+// is a gain. The most valuable contexts choose first.
+void fill_gaps(RouteCache& routes, SliceMasks offered_masks, SliceMasks& masks, SliceLoads& loads);
 
 // Takes the least valuable slices per record from each router that exceeds its budget. It may
 // shrink cuts.

@@ -36,22 +36,52 @@ SliceMasks round_usable_ranges(const PlanningProblem& problem, const RangesByCon
   return round_ranges(ranges);
 }
 
+RangesByContext add_spare_ranges(const PlanningProblem& problem, const RangesByContext& start,
+                                 RangesByContext ranges) {
+  const ContextGraph& graph = problem.graph;
+  assign_spare_ranges(problem, ranges);
+  if (problem.options.allow_overlap) return ranges;
+  const auto is_down = [&](VertexId vertex) {
+    return vertex < graph.get_link_count() && !graph.get_links()[vertex].is_up;
+  };
+  // A link that is down keeps the ranges that were planned for it, ready for its return.
+  for (ContextId id = graph.get_routed_count(); id < ranges.size(); ++id) {
+    if (problem.get_mode(id) == RouterMode::kExcluded) continue;
+    if (is_down(graph.get_arc(id).tail) || is_down(graph.get_arc(id).head)) ranges[id] = start[id];
+  }
+  return ranges;
+}
+
 }  // namespace
 
-SliceSearch::SliceSearch(const ControlObjective& objective, const ConflictGraph& conflicts,
+SliceSearch::SliceSearch(const ControlObjective& objective, RouteCache& routes,
                          const RangesByContext& start, uint32_t seed, BudgetPrices* prices)
     : problem_(objective.get_problem()),
+      routes_(routes),
       masks_(round_usable_ranges(problem_, start)),
       start_cut_mask_(problem_.options.allow_overlap ? find_cut_slices(problem_.graph, masks_).mask
                                                      : SliceMask()),
       loads_(objective, start, masks_, start_cut_mask_, prices),
-      shared_{conflicts, loads_},
+      shared_{loads_},
       random_(seed) {
   loads_.update_path_weights(kRepairPathScale);
-  repair_patterns(conflicts, start_cut_mask_, masks_, loads_);
+  remove_overlapping_slices(routes, start_cut_mask_, masks_, loads_);
 }
 
-void SliceSearch::start_workers() {
+void SliceSearch::fill_all_gaps() {
+  fill_gaps(routes_, SliceMasks(masks_.size(), ~start_cut_mask_), masks_, loads_);
+}
+
+void SliceSearch::fill_new_gaps(const RangesByContext& start) {
+  SliceMasks released = find_released_slices(
+      routes_, round_to_slices(std::span(start).first(masks_.size()), problem_.graph.get_threads()),
+      masks_);
+  for (SliceMask& mask : released) mask &= ~start_cut_mask_;
+  fill_gaps(routes_, std::move(released), masks_, loads_);
+}
+
+void SliceSearch::start_workers(const ConflictGraph& conflicts) {
+  shared_.conflicts = &conflicts;
   shared_.order = compute_link_order(problem_.graph, OrderScope::kRouted);
   SliceMask run_starts = SliceMask::make_interval(0, 1);
   for (ContextId id = 0; id < masks_.size(); ++id) {
@@ -59,7 +89,7 @@ void SliceSearch::start_workers() {
     if (problem_.get_mode(id) != RouterMode::kFrozen || masks_[id].is_empty()) continue;
     shared_.frozen_mask |= masks_[id];
     shared_.blocked_masks.resize(masks_.size());
-    for (const ContextId other : shared_.conflicts[id]) shared_.blocked_masks[other] |= masks_[id];
+    for (const ContextId other : conflicts[id]) shared_.blocked_masks[other] |= masks_[id];
   }
   std::vector<Pattern> owners(kSliceCount);
   for (ContextId id = 0; id < masks_.size(); ++id) {
@@ -92,7 +122,11 @@ void SliceSearch::split_runs(int max_length) {
 
 double SliceSearch::run_sweep(const SweepOptions& options, const DeadlineCheck& is_expired) {
   if (is_expired && is_expired()) return 0;
-  if (workers_.empty()) start_workers();
+  if (workers_.empty()) {
+    const ConflictGraph* conflicts = routes_.get_conflicts({});
+    if (conflicts == nullptr) return 0;
+    start_workers(*conflicts);
+  }
   split_runs(options.max_run_length);
   const size_t run_count = shared_.runs.size();
   const size_t batch_size = std::clamp<size_t>(run_count / kWorkerCount, 1, kMaxRunsPerSubgraph);
@@ -161,27 +195,16 @@ RangesByContext SliceSearch::build_ranges_within_budgets(double path_scale) cons
   return convert_to_ranges(masks);
 }
 
-RangesByContext search_slices(const ControlObjective& objective, const ConflictGraph& conflicts,
+RangesByContext search_slices(const ControlObjective& objective, RouteCache& routes,
                               const RangesByContext& start, uint32_t seed,
                               const DeadlineCheck& is_expired) {
-  const PlanningProblem& problem = objective.get_problem();
-  const ContextGraph& graph = problem.graph;
-  SliceSearch search(objective, conflicts, start, seed);
+  const bool has_time = !is_expired || !is_expired();
+  SliceSearch search(objective, routes, start, seed);
+  has_time ? search.fill_all_gaps() : search.fill_new_gaps(start);
   for (int sweep = 0; sweep < kMaxSweepCount; ++sweep) {
     if (search.run_sweep(kControlSweep, is_expired) <= kMinSweepGain) break;
   }
-  RangesByContext ranges = search.build_ranges();
-  assign_spare_ranges(problem, ranges);
-  if (problem.options.allow_overlap) return ranges;
-  const auto is_down = [&](VertexId vertex) {
-    return vertex < graph.get_link_count() && !graph.get_links()[vertex].is_up;
-  };
-  // A link that is down keeps the ranges that were planned for it, ready for its return.
-  for (ContextId id = graph.get_routed_count(); id < ranges.size(); ++id) {
-    if (problem.get_mode(id) == RouterMode::kExcluded) continue;
-    if (is_down(graph.get_arc(id).tail) || is_down(graph.get_arc(id).head)) ranges[id] = start[id];
-  }
-  return ranges;
+  return add_spare_ranges(objective.get_problem(), start, search.build_ranges());
 }
 
 }  // namespace flowstitch::controller

@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "controller/planner/route_cache.h"
 #include "controller/planner/slice_worker.h"
 
 namespace flowstitch::controller {
@@ -20,8 +21,12 @@ class SliceSearch {
  public:
   // Rounds `start` to equal slices, and removes its overlaps. With allow_overlap, cuts stay cuts.
   // For `prices`, see SliceLoads. All arguments but `start` must outlive this object.
-  SliceSearch(const ControlObjective& objective, const ConflictGraph& conflicts,
-              const RangesByContext& start, uint32_t seed, BudgetPrices* prices = nullptr);
+  SliceSearch(const ControlObjective& objective, RouteCache& routes, const RangesByContext& start,
+              uint32_t seed, BudgetPrices* prices = nullptr);
+
+  // Before the first sweep, these two fill all gaps, or only those that `start` did not have.
+  void fill_all_gaps();
+  void fill_new_gaps(const RangesByContext& start);
 
   // Visits each slice once, unless it expires. Returns the gain, as a share of all flows.
   double run_sweep(const SweepOptions& options, const DeadlineCheck& is_expired);
@@ -31,13 +36,14 @@ class SliceSearch {
   RangesByContext build_ranges_within_budgets(double path_scale) const;
 
  private:
-  void start_workers();
+  void start_workers(const ConflictGraph& conflicts);
   void split_runs(int max_length);
   SliceMasks compute_masks() const;
   SliceMask compute_cut_mask() const;
   RangesByContext convert_to_ranges(const SliceMasks& masks) const;
 
   const PlanningProblem& problem_;
+  RouteCache& routes_;
   SliceMasks masks_;  // Of the start. Only those of frozen routers stay current.
   SliceMask start_cut_mask_;
   SliceLoads loads_;
@@ -46,9 +52,9 @@ class SliceSearch {
   std::vector<std::unique_ptr<SliceWorker>> workers_;
 };
 
-// Improves `start` for the control objective until the gains are small. Removes its overlaps and
-// fills its gaps even after the deadline.
-RangesByContext search_slices(const ControlObjective& objective, const ConflictGraph& conflicts,
+// Improves `start` for the control objective until the gains are small. If `is_expired` holds from
+// the beginning, it changes only what removes the overlaps and fills the resulting gaps.
+RangesByContext search_slices(const ControlObjective& objective, RouteCache& routes,
                               const RangesByContext& start, uint32_t seed,
                               const DeadlineCheck& is_expired);
 

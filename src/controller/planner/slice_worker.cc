@@ -32,7 +32,7 @@ void SliceWorker::copy_state() {
 void SliceWorker::start_visit(SliceRun& run) {
   run_ = &run;
   slices_ = SliceSet(SliceMask::make_interval(run.begin, run.end), run.is_cut);
-  is_owner_.assign(shared_.conflicts.size(), 0);
+  is_owner_.assign(shared_.conflicts->size(), 0);
   for (const ContextId id : *run.owners) is_owner_[id] = 1;
   copy_state();
 }
@@ -114,7 +114,7 @@ void SliceWorker::build_subgraph() {
   for (const ContextId id : *run_->owners) {
     const float weight = weights[id];
     if (weight <= 0) continue;
-    for (const ContextId other : shared_.conflicts[id]) conflict_weights[other] += weight;
+    for (const ContextId other : (*shared_.conflicts)[id]) conflict_weights[other] += weight;
   }
   std::vector<uint8_t> is_included = is_owner_;
   for (const ContextId id : *replacements_[0]) is_included[id] = 1;
@@ -127,7 +127,7 @@ void SliceWorker::build_subgraph() {
         (weights[id] > 0 && weights[id] >= kMinWeightShare * conflict_weights[id]))
       subgraph_ids_.push_back(id);
   }
-  subgraph_.assign_subgraph(shared_.conflicts, subgraph_ids_);
+  subgraph_.assign_subgraph(*shared_.conflicts, subgraph_ids_);
 }
 
 void SliceWorker::try_replacement(Pattern pattern) {

@@ -23,8 +23,8 @@ struct SliceRun {
 
 // What all workers of a search share.
 struct SharedSearchState {
-  const ConflictGraph& conflicts;
   SliceLoads& loads;
+  const ConflictGraph* conflicts = nullptr;
   LinkOrder order;
   SliceMask frozen_mask;     // The slices in which a frozen router owns anything.
   SliceMasks blocked_masks;  // By context, where such an owner is on its paths. Empty without any.
