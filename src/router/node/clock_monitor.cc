@@ -9,8 +9,6 @@
 namespace flowstitch::router {
 namespace {
 
-constexpr int64_t kMinStepUs = kMillisecondUs;
-
 // The capture filter may stamp a packet with an earlier reading from the same tick.
 int64_t get_timer_tick_us() {
   timespec resolution{};
@@ -33,17 +31,17 @@ ClockMonitor::ClockMonitor(AdmittedClock& clock, int64_t error_bound_us,
 }
 
 int64_t ClockMonitor::read_error_us() {
-  const bool is_in_holdover = clock_.is_in_holdover();
   int64_t error_us = error_bound_us_;
-  if (checks_synchronization_ && !is_in_holdover) {
+  if (checks_synchronization_ && !clock_.is_in_holdover()) {
     error_us =
         std::max(error_us, ntp_error_.estimate_error_us(read_ntp_state()) + get_timer_tick_us());
     clock_.set_system_error_us(error_us - error_bound_us_);
   }
   const int64_t origin_us = clock_.get_origin_us();
   const int64_t step_us = std::max<int64_t>(origin_us - std::exchange(origin_us_, origin_us), 0);
-  const int64_t added_us = step_us + clock_.get_error_us();
-  return error_us + (is_in_holdover || added_us >= kMinStepUs ? added_us : 0);
+  // A slewing clock had a greater error at the previous call, and on the packets since then.
+  const int64_t added_us = clock_.get_error_us();
+  return error_us + step_us + std::max(added_us, std::exchange(added_error_us_, added_us));
 }
 
 }  // namespace flowstitch::router

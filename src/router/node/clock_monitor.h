@@ -23,6 +23,7 @@ class ClockMonitor {
   bool checks_synchronization_;
   NtpErrorEstimator ntp_error_;
   int64_t origin_us_ = clock_.get_origin_us();
+  int64_t added_error_us_ = clock_.get_error_us();
 };
 
 }  // namespace flowstitch::router
