@@ -50,6 +50,11 @@ class CoverageProvider {
   // Call it before reading the flows that it describes: the saved objects only grow, so the figures
   // then hold for the answer, unless retention deletes first_reported_epoch.
   virtual PeriodCoverage get_period_coverage(const EpochRange& range) const = 0;
+  // The same without waiting for a report. An epoch has the newest bounds whose inputs are all in
+  // the caller's snapshot, or else 0.
+  virtual PeriodCoverage get_available_coverage(const EpochRange& range) const {
+    return get_period_coverage(range);
+  }
   // The first epoch from `first` on that no other shard has deleted.
   virtual Epoch find_first_retained_epoch(Epoch first) const = 0;
   // A provider without reports knows of none.

@@ -180,8 +180,19 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources) {
 }
 
 PeriodCoverage ClusterCoverage::get_period_coverage(const EpochRange& range) const {
+  return read_coverage(range, {merge_timeout_}, MissingReports::kCompute);
+}
+
+PeriodCoverage ClusterCoverage::get_available_coverage(const EpochRange& range) const {
+  if (context_.deployment.routers.size() <= kMaxInlineReportRouterCount)
+    return get_period_coverage(range);
+  return read_coverage(range, {}, MissingReports::kRequest);
+}
+
+PeriodCoverage ClusterCoverage::read_coverage(const EpochRange& range, const MergeWait& wait,
+                                              MissingReports missing_reports) const {
   const Epoch first = find_first_retained_epoch(skip_expiring_epochs(context_, range.first));
-  CoveragePeriod period = read_checked_period({first, range.last}, {merge_timeout_});
+  CoveragePeriod period = read_checked_period({first, range.last}, wait, missing_reports);
   periods_.mark_deployment_start(range.first, period);
   const CoverageTotals totals = period.sum_range(range);
   PeriodCoverage coverage{.min_coverage = totals.get_min_coverage(),
@@ -279,11 +290,11 @@ UndeliveredEpochs ClusterCoverage::find_undelivered_epochs(
   return undelivered;
 }
 
-CoveragePeriod ClusterCoverage::read_checked_period(const EpochRange& range,
-                                                    const MergeWait& wait) const {
-  CoveragePeriod period = periods_.read_period(range, wait);
+CoveragePeriod ClusterCoverage::read_checked_period(const EpochRange& range, const MergeWait& wait,
+                                                    MissingReports missing_reports) const {
+  CoveragePeriod period = periods_.read_period(range, wait, missing_reports);
   if (check_remote_batches(context_, periods_, period.get_epochs()))
-    period = periods_.read_period(range, wait);
+    period = periods_.read_period(range, wait, missing_reports);
   return period;
 }
 

@@ -19,9 +19,10 @@ std::vector<Step> CoverageSteps::make_steps() {
   };
   return {{.name = "report",
            .worker = Worker::kReport,
-           .debounce_us = std::min(epoch_us / 8, kSecondUs / 2),
+           .debounce_us = std::min(epoch_us / 8, 100 * kMillisecondUs),
            .startup_count = 1,
            .run_task = std::bind_front(&CoverageSteps::refresh_recent_reports, this)},
+          summaries_.make_requested_report_step(),
           summaries_.make_byte_count_step(),
           {.name = "coverage_block",
            .worker = Worker::kSummary,

@@ -36,6 +36,7 @@ class EpochReport {
 
   // It has no merged_byte_count, which SummaryService adds.
   const pb::CoverageSummary& get_summary() const { return summary_; }
+  const ManifestAnalysis& get_analysis() const { return *analysis_; }
   const EpochRecordings& get_recordings() const { return analysis_->recordings; }
   const ListedPaths& get_paths() const { return *paths_; }
   const std::vector<RouterId>& get_edge_routers() const {

@@ -81,7 +81,7 @@ class PeriodService::Reader {
         report_budget_us_(report_budget_us) {}
 
   // `epochs` are those of one block, or of its part within the range.
-  BlockPointer read_block(Digests epochs) {
+  BlockPointer read_block(Digests epochs, MissingReports missing_reports) {
     if (BlockPointer block = service_.find_block(epochs)) return block;
     const EpochRange block_range = get_aligned_range(epochs[0].epoch);
     const bool is_whole = range_.first <= block_range.first && block_range.last <= range_.last;
@@ -91,16 +91,23 @@ class PeriodService::Reader {
     }
     add_peer_summaries(epochs, summaries);
     const auto block = std::make_shared<Block>(Block{service_.compute_block_digest(epochs)});
+    bool may_be_outdated = false;
     for (size_t index = 0; index < epochs.size(); ++index) {
       const Epoch epoch = epochs[index].epoch;
-      if (!summaries[index] && epoch < first_awaited_epoch_ && report_budget_us_ <= 0) {
+      CoverageSummaryPointer& summary = summaries[index];
+      if (missing_reports == MissingReports::kRequest && !has_current_rules(summary)) {
+        may_be_outdated = true;
+        summary = can_stand_in(summary) ? make_provisional(*summary)
+                                        : service_.summaries_.find_summary(epoch);
+        if (!summary) block->period.add_pending_epoch();
+      } else if (!summary && epoch < first_awaited_epoch_ && report_budget_us_ <= 0) {
         block->period.add_pending_epoch();
-        continue;
+      } else {
+        summary = complete_summary(epoch, summary);
       }
-      summaries[index] = complete_summary(epoch, summaries[index]);
-      if (summaries[index]) block->period.add_summary(*summaries[index]);
+      if (summary) block->period.add_summary(*summary);
     }
-    if (is_whole && are_settled(summaries)) service_.keep_block(epochs, block);
+    if (is_whole && !may_be_outdated && are_settled(summaries)) service_.keep_block(epochs, block);
     return block;
   }
 
@@ -193,13 +200,18 @@ class PeriodService::Reader {
 
   // A summary from an earlier release or configuration stands in until there is time to replace
   // it, but does not prove its epoch complete.
+  bool can_stand_in(const CoverageSummaryPointer& summary) const {
+    return summary && service_.get_evidence().matches_summary(*summary);
+  }
+
+  static CoverageSummaryPointer make_provisional(pb::CoverageSummary summary) {
+    summary.set_is_provisional(true);
+    return std::make_shared<pb::CoverageSummary>(std::move(summary));
+  }
+
   CoverageSummaryPointer complete_summary(Epoch epoch, const CoverageSummaryPointer& known) {
     if (has_current_rules(known)) return service_.summaries_.update_merged_bytes(known, wait_);
-    if (known && !has_time() && service_.get_evidence().matches_summary(*known)) {
-      const auto provisional = std::make_shared<pb::CoverageSummary>(*known);
-      provisional->set_is_provisional(true);
-      return provisional;
-    }
+    if (!has_time() && can_stand_in(known)) return make_provisional(*known);
     const int64_t start_us = service_.reports_.get_time_us();
     CoverageSummaryPointer summary = service_.summaries_.get_summary(epoch, wait_);
     if (epoch < first_awaited_epoch_)
@@ -224,7 +236,8 @@ PeriodService::PeriodService(ReportService& reports, SummaryService& summaries, 
       store_(store),
       fetch_peer_summaries_(std::move(fetch_peer_summaries)) {}
 
-CoveragePeriod PeriodService::read_period(EpochRange range, const MergeWait& wait) {
+CoveragePeriod PeriodService::read_period(EpochRange range, const MergeWait& wait,
+                                          MissingReports missing_reports) {
   CoveragePeriod period;
   // Callers omit from `range` the epochs that another shard has deleted.
   period.set_first_awaited_epoch(
@@ -243,7 +256,7 @@ CoveragePeriod PeriodService::read_period(EpochRange range, const MergeWait& wai
                                 std::min(range.last, aligned.last)};
     Reader reader(*this, part_range, wait, deadline, report_budget_us);
     for (const Digests epochs : split_epochs(parts[index], kBlockEpochCount)) {
-      part_periods[index].add_period(reader.read_block(epochs)->period);
+      part_periods[index].add_period(reader.read_block(epochs, missing_reports)->period);
     }
   });
   for (const CoveragePeriod& part : part_periods) period.add_period(part);

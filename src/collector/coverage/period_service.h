@@ -16,6 +16,11 @@ inline constexpr Epoch kBlockEpochCount = 64;
 // The greatest range of one PeerSummaryFunction call.
 inline constexpr Epoch kMaxFetchedSummaryCount = 1024;
 
+enum class MissingReports {
+  kCompute,
+  kRequest,  // From the pipeline. See SummaryService::find_summary.
+};
+
 enum class SummaryUnit { kEpoch, kBlock };
 
 // Returns the summaries that another replica of the shard has cached, or none if no replica
@@ -32,7 +37,8 @@ class PeriodService {
 
   // Omits the epochs that have no objects or no report yet. For a long period, it computes missing
   // reports for only a few seconds, and counts the others as pending. Throws UnavailableError.
-  CoveragePeriod read_period(EpochRange range, const MergeWait& wait = {kReportMergeWait});
+  CoveragePeriod read_period(EpochRange range, const MergeWait& wait = {kReportMergeWait},
+                             MissingReports missing_reports = MissingReports::kCompute);
 
   // The deployment starts with the first epoch in which a router recorded. If that follows
   // `requested_first`, records it in `period`.

@@ -19,6 +19,7 @@ constexpr int64_t kMaxQuietIntervalUs = 200 * kMillisecondUs;
 constexpr int64_t kMaxWaitInQuietIntervals = 15;
 // With the ranges of 150,000 contexts, one report takes tens of megabytes.
 constexpr size_t kMaxCachedReportCount = 2;
+constexpr size_t kMaxKeptRevisionCount = 16;
 
 // How long after an epoch's end a report is published although manifests are missing.
 int64_t get_manifest_timeout_us(const Timing& timing) { return timing.get_guard_us() + kSecondUs; }
@@ -26,6 +27,19 @@ int64_t get_manifest_timeout_us(const Timing& timing) { return timing.get_guard_
 // The same for the routing history. A feed with imprecise times saves it several seconds late.
 int64_t get_history_timeout_us(const Timing& timing) {
   return timing.get_guard_us() + kSecondUs / 4;
+}
+
+// Without the batches that no manifest names, which do not affect a report.
+std::vector<ObjectId> list_report_inputs(const EpochReport& report, const EpochSnapshot& snapshot) {
+  std::vector<ObjectId> ids = report.get_analysis().input_ids;
+  for (const auto& [id, content] : snapshot.objects) {
+    if (id.kind == ObjectKind::kRoutingHistory || id.kind == ObjectKind::kMisdatedList) {
+      ids.push_back(id);
+    }
+  }
+  std::ranges::sort(ids);
+  ids.erase(std::ranges::unique(ids).begin(), ids.end());
+  return ids;
 }
 
 }  // namespace
@@ -51,6 +65,37 @@ bool ReportService::is_current(const pb::CoverageSummary& summary,
                                const EpochSnapshotPointer& snapshot) {
   return has_current_rules(summary) &&
          describes_snapshot(summary, *add_earlier_history(store_, snapshot));
+}
+
+std::optional<pb::CoverageSummary> ReportService::find_earlier_summary(
+    const EpochSnapshot& snapshot) const {
+  std::unique_lock lock(mutex_);
+  const auto revisions = revisions_;
+  lock.unlock();
+  std::vector<ObjectId> ids;
+  for (const auto& [id, content] : snapshot.objects) ids.push_back(id);
+  for (const auto& revision : revisions) {
+    if (revision->summary.epoch() != snapshot.epoch ||
+        !std::ranges::includes(ids, revision->input_ids)) {
+      continue;
+    }
+    const auto has_more = [&](ObjectKind kind) {
+      return std::ranges::count(ids, kind, &ObjectId::kind) >
+             std::ranges::count(revision->input_ids, kind, &ObjectId::kind);
+    };
+    // Unlike other objects, these can remove records that the report has counted.
+    if (has_more(ObjectKind::kFence) || has_more(ObjectKind::kMisdatedList) ||
+        !has_current_rules(revision->summary)) {
+      continue;
+    }
+    pb::CoverageSummary summary = revision->summary;
+    if (has_more(ObjectKind::kManifest)) {
+      summary.set_is_final(false);
+      summary.set_is_provisional(true);
+    }
+    return summary;
+  }
+  return std::nullopt;
 }
 
 void ReportService::collect_metrics(Metrics& metrics) const {
@@ -146,7 +191,11 @@ EpochReportPointer ReportService::compute_report(const EpochSnapshotPointer& sna
                    std::ranges::count(report->get_summary().gaps(), pb::Gap::NO_MANIFEST,
                                       &pb::Gap::reason) == 0);
   }
+  auto revision = std::make_shared<const Revision>(
+      Revision{report->get_summary(), list_report_inputs(*report, *snapshot)});
   const std::lock_guard lock(mutex_);
+  revisions_.push_front(std::move(revision));
+  if (revisions_.size() > kMaxKeptRevisionCount) revisions_.pop_back();
   ++report_count_;
   total_compute_us_ += read_clock_us(CLOCK_MONOTONIC) - start_us;
   return report;

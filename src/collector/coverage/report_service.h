@@ -1,9 +1,11 @@
 #pragma once
 
+#include <deque>
 #include <functional>
 #include <list>
 #include <memory>
 #include <mutex>
+#include <optional>
 
 #include "collector/coverage/epoch_report.h"
 #include "collector/history/history_builder.h"
@@ -33,6 +35,10 @@ class ReportService {
   EpochReportPointer get_report(Epoch epoch);
   EpochReportPointer publish_report(EpochSnapshotPointer snapshot);
 
+  // The newest of the recently computed summaries whose inputs are all in `snapshot`, if its bounds
+  // hold for that. Computes nothing.
+  std::optional<pb::CoverageSummary> find_earlier_summary(const EpochSnapshot& snapshot) const;
+
   // A quorum read, which gives an empty snapshot for an epoch without objects.
   EpochSnapshotPointer read_epoch(Epoch epoch);
   // Whether `summary` was computed by this release, for this deployment's configuration, with the
@@ -58,6 +64,11 @@ class ReportService {
     int64_t next_revision_us = 0;
   };
 
+  struct Revision {
+    pb::CoverageSummary summary;
+    std::vector<ObjectId> input_ids;  // Ascending.
+  };
+
   int64_t find_publication_time_us(const EpochSnapshot& snapshot) const;
   EpochSnapshotPointer wait_for_inputs(EpochSnapshotPointer snapshot, int64_t idle_us);
   EpochReportPointer compute_report(const EpochSnapshotPointer& snapshot,
@@ -72,7 +83,8 @@ class ReportService {
   ExternalEvidence evidence_{config_.timing, store_, config_.is_router_active};
 
   mutable std::mutex mutex_;
-  std::list<std::shared_ptr<CachedReport>> reports_;  // Most recently used first.
+  std::list<std::shared_ptr<CachedReport>> reports_;       // Most recently used first.
+  std::deque<std::shared_ptr<const Revision>> revisions_;  // Newest first.
   uint64_t report_count_ = 0;
   int64_t total_compute_us_ = 0;
 };

@@ -7,6 +7,7 @@ namespace flowstitch::collector {
 namespace {
 
 constexpr const char* kByteCountStepName = "byte_count";
+constexpr const char* kRequestedReportStepName = "requested_report";
 
 // Counting starts a merge, which each further manifest would outdate.
 bool is_worth_merging(const pb::CoverageSummary& summary, const Timing& timing, int64_t now_us) {
@@ -31,6 +32,30 @@ Step SummaryService::make_byte_count_step() {
           .startup_count = 0,
           .needs_request = true,
           .run_task = std::bind_front(&SummaryService::count_bytes, this)};
+}
+
+Step SummaryService::make_requested_report_step() {
+  return {.name = kRequestedReportStepName,
+          .worker = Worker::kReport,
+          .startup_count = 0,
+          .needs_request = true,
+          .run_task = [this](const StepTask& task) {
+            get_summary(task.first, {});
+            return StepResult::kDone;
+          }};
+}
+
+CoverageSummaryPointer SummaryService::find_summary(Epoch epoch) {
+  if (epoch >= reports_.get_open_epoch()) return nullptr;
+  const EpochSnapshotPointer snapshot = reports_.read_epoch(epoch);
+  const CoverageSummaryPointer known = cache_.find_summary(epoch);
+  if (known && reports_.is_current(*known, snapshot)) {
+    return apply_finality(update_merged_bytes(known, {}));
+  }
+  pipeline_.request_task(kRequestedReportStepName, epoch, 0, 0);
+  auto earlier = reports_.find_earlier_summary(*snapshot);
+  return earlier ? apply_finality(std::make_shared<pb::CoverageSummary>(std::move(*earlier)))
+                 : nullptr;
 }
 
 CoverageSummaryPointer SummaryService::get_summary(Epoch epoch, const MergeWait& wait) {

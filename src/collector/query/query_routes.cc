@@ -145,7 +145,7 @@ struct QueryEndpoint {
         context, merge_service, limits, request, std::move(query), remote_shards);
     const SnapshotScope scope(scanner->get_snapshot());
     const PeriodCoverage coverage =
-        coverage_provider.get_period_coverage(scanner->get_query().source.range);
+        coverage_provider.get_available_coverage(scanner->get_query().source.range);
     const auto result = std::make_shared<const ComputedResult>(compute_result(*scanner));
     if (!is_streamed(scanner->get_query())) check_coverage_current(coverage);
     return {
