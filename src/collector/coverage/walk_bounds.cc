@@ -35,14 +35,16 @@ VertexId get_terminal_vertex(RouterId router, Terminal terminal) {
 // received or passed on anything, so walks end before it and start after it.
 class WalkGraph {
  public:
-  WalkGraph(const WalkInputs& inputs, ProfileCalculator& calculator)
-      : recordings_(inputs.recordings),
-        calculator_(calculator),
-        vertex_count_(recordings_.routers.size() * kTerminalCount) {
+  struct Arc {
+    VertexId tail;
+    VertexId head;
+    uint32_t recording_index;  // For get_recording.
+  };
+
+  explicit WalkGraph(const WalkInputs& inputs)
+      : recordings_(inputs.recordings), vertex_count_(recordings_.routers.size() * kTerminalCount) {
     for (RouterId router = 0; router < recordings_.routers.size(); ++router) {
-      for (const uint32_t hops : recordings_.routers[router].observed_hops) {
-        add_context(unpack_hops(router, hops));
-      }
+      add_contexts(router);
       if (recordings_.routers[router].is_active && !is_observing(router)) {
         add_unobserved_exit(get_terminal_vertex(router, Terminal::kIngress), router);
       }
@@ -52,60 +54,48 @@ class WalkGraph {
     }
   }
 
+  size_t get_router_count() const { return recordings_.routers.size(); }
+  size_t get_vertex_count() const { return vertex_count_; }
   VertexId get_link_vertex(RouterId source, RouterId target) const {
     return link_vertices_.at(pack_hops(source, target));
   }
+  size_t get_recording_count() const { return arc_recordings_.size(); }
+  const ContextRecording& get_recording(uint32_t index) const { return *arc_recordings_[index]; }
 
-  // For each vertex, the least weight of the walks between it and a terminal of one of the kinds
-  // `roots`, which they start at (kForward) or end at (kBackward). Without a walk it is 1.
-  VertexProfiles find_least_weights(std::initializer_list<Terminal> roots, Direction direction) {
-    std::vector<std::vector<Arc>> arcs_by_tail(vertex_count_);
+  // Indexed by tail. With kBackward, each arc has its ends exchanged.
+  using Adjacency = std::vector<std::vector<Arc>>;
+  Adjacency list_arcs(Direction direction) const {
+    Adjacency arcs_by_tail(vertex_count_);
     for (Arc arc : arcs_) {
       if (direction == Direction::kBackward) std::swap(arc.tail, arc.head);
       arcs_by_tail[arc.tail].push_back(arc);
     }
-    VertexProfiles profiles(vertex_count_, make_covered_profile());
-    std::deque<VertexId> queue;
-    for (RouterId router = 0; router < recordings_.routers.size(); ++router) {
-      for (const Terminal terminal : roots) queue.push_back(get_terminal_vertex(router, terminal));
-    }
-    for (const VertexId root : queue) profiles[root] = calculator_.make_unowned_profile();
-
-    std::vector<bool> is_queued(vertex_count_);
-    WeightProfile lowered;
-    for (; !queue.empty(); queue.pop_front()) {
-      is_queued[queue.front()] = false;
-      for (const Arc& arc : arcs_by_tail[queue.front()]) {
-        calculator_.compute_min_max(profiles[arc.head], profiles[arc.tail], *arc.weights, lowered);
-        if (lowered == profiles[arc.head]) continue;
-        profiles[arc.head] = lowered;
-        if (!is_queued[arc.head]) queue.push_back(arc.head);
-        is_queued[arc.head] = true;
-      }
-    }
-    return profiles;
+    return arcs_by_tail;
   }
 
  private:
-  struct Arc {
-    VertexId tail;
-    VertexId head;
-    const WeightProfile* weights;
-  };
+  static constexpr uint32_t kUnownedIndex = 0;
 
   bool is_observing(RouterId hop) const {
     return hop < recordings_.routers.size() && recordings_.routers[hop].has_observed_all;
   }
 
-  void add_context(const Context& context) {
-    arcs_.push_back({find_tail(context.previous, context.router),
-                     find_head(context.router, context.next),
-                     &get_weights(recordings_.find_context(context))});
+  void add_contexts(RouterId router) {
+    const RouterRecording& recording = recordings_.routers[router];
+    const size_t first_index = arc_recordings_.size();
+    for (const ContextRecording& context : recording.recordings) arc_recordings_.push_back(&context);
+    for (const uint32_t hops : recording.observed_hops) {
+      const Context context = unpack_hops(router, hops);
+      const ContextRecording* found = recordings_.find_context(context);
+      arcs_.push_back({find_tail(context.previous, router), find_head(router, context.next),
+                       found == nullptr
+                           ? kUnownedIndex
+                           : static_cast<uint32_t>(first_index + (found - recording.recordings.data()))});
+    }
   }
 
   void add_unobserved_exit(VertexId tail, RouterId router) {
-    arcs_.push_back(
-        {tail, get_terminal_vertex(router, Terminal::kUnobservedExit), &get_weights(nullptr)});
+    arcs_.push_back({tail, get_terminal_vertex(router, Terminal::kUnobservedExit), kUnownedIndex});
   }
 
   VertexId find_tail(RouterId previous, RouterId router) {
@@ -128,21 +118,59 @@ class WalkGraph {
     return link->second;
   }
 
-  const WeightProfile& get_weights(const ContextRecording* recording) {
-    WeightProfile& weights = weights_[recording];
-    if (weights.empty()) {
-      weights = recording ? calculator_.convert_recording(*recording)
-                          : calculator_.make_unowned_profile();
-    }
-    return weights;
-  }
-
   const EpochRecordings& recordings_;
-  ProfileCalculator& calculator_;
   VertexId vertex_count_;
   std::vector<Arc> arcs_;
   absl::flat_hash_map<uint32_t, VertexId> link_vertices_;
-  absl::node_hash_map<const ContextRecording*, WeightProfile> weights_;
+  const ContextRecording unowned_{{{kHashSpaceSize}}};
+  std::vector<const ContextRecording*> arc_recordings_ = {&unowned_};
+};
+
+// Propagates weights within one part of the hash space. Not thread-safe.
+class WalkSearch {
+ public:
+  WalkSearch(const WalkGraph& graph, ProfileCalculator& calculator)
+      : graph_(graph), calculator_(calculator), weights_(graph.get_recording_count()) {}
+
+  // For each vertex, the least weight of the walks along `arcs` from a terminal of one of the kinds
+  // `roots`. Without a walk it is 1.
+  VertexProfiles find_least_weights(std::initializer_list<Terminal> roots,
+                                    const WalkGraph::Adjacency& arcs) {
+    const WeightProfile unowned = calculator_.make_unowned_profile();
+    VertexProfiles profiles(graph_.get_vertex_count(), make_covered_profile());
+    std::deque<VertexId> queue;
+    for (RouterId router = 0; router < graph_.get_router_count(); ++router) {
+      for (const Terminal terminal : roots) queue.push_back(get_terminal_vertex(router, terminal));
+    }
+    for (const VertexId root : queue) profiles[root] = unowned;
+
+    std::vector<bool> is_queued(profiles.size());
+    WeightProfile lowered;
+    for (; !queue.empty(); queue.pop_front()) {
+      is_queued[queue.front()] = false;
+      for (const auto& [tail, head, recording_index] : arcs[queue.front()]) {
+        if (profiles[head] == unowned || profiles[head] == profiles[tail]) continue;
+        calculator_.compute_min_max(profiles[head], profiles[tail], get_weights(recording_index),
+                                    lowered);
+        if (lowered == profiles[head]) continue;
+        profiles[head] = lowered;
+        if (!is_queued[head]) queue.push_back(head);
+        is_queued[head] = true;
+      }
+    }
+    return profiles;
+  }
+
+ private:
+  const WeightProfile& get_weights(uint32_t recording_index) {
+    WeightProfile& weights = weights_[recording_index];
+    if (weights.empty()) weights = calculator_.convert_recording(graph_.get_recording(recording_index));
+    return weights;
+  }
+
+  const WalkGraph& graph_;
+  ProfileCalculator& calculator_;
+  std::vector<WeightProfile> weights_;  // By recording index. Empty until it is needed.
 };
 
 // The least weights at the `terminals` of all routers.
@@ -171,11 +199,11 @@ struct PartResult {
   bool is_unowned_at_unobserved_exit = false;
 };
 
-PartResult evaluate_hash_part(const WalkInputs& inputs, const HashRange& hashes) {
+PartResult evaluate_hash_part(const WalkInputs& inputs, const WalkGraph& graph,
+                              const WalkGraph::Adjacency& arcs, const HashRange& hashes) {
   ProfileCalculator calculator(inputs.timing, inputs.epoch, hashes);
-  WalkGraph graph(inputs, calculator);
   const VertexProfiles profiles =
-      graph.find_least_weights({Terminal::kIngress}, Direction::kForward);
+      WalkSearch(graph, calculator).find_least_weights({Terminal::kIngress}, arcs);
   const auto combine_exits = [&](std::initializer_list<Terminal> terminals) {
     return combine_terminals(profiles, inputs.recordings.routers.size(), terminals, calculator);
   };
@@ -195,12 +223,12 @@ PartResult evaluate_hash_part(const WalkInputs& inputs, const HashRange& hashes)
 
 // A pass per ingress would be exact. Three passes suffice for a bound, because a pair's walks are
 // among those from its ingress, and also among those to its egress.
-PairMatrix compute_pair_losses(const WalkInputs& inputs, const HashRange& hashes,
-                               std::span<const RouterId> routers) {
+PairMatrix compute_pair_losses(const WalkInputs& inputs, const WalkGraph& graph,
+                               const HashRange& hashes, std::span<const RouterId> routers) {
   ProfileCalculator calculator(inputs.timing, inputs.epoch, hashes);
-  WalkGraph graph(inputs, calculator);
+  WalkSearch search(graph, calculator);
   const auto find_router_weights = [&](std::initializer_list<Terminal> roots, Direction direction) {
-    const VertexProfiles profiles = graph.find_least_weights(roots, direction);
+    const VertexProfiles profiles = search.find_least_weights(roots, graph.list_arcs(direction));
     const Terminal end = direction == Direction::kForward ? Terminal::kEgress : Terminal::kIngress;
     std::vector<WeightProfile> weights;
     for (const RouterId router : routers) {
@@ -241,8 +269,11 @@ double subtract_loss(double coverage, double loss) { return std::max(coverage - 
 }  // namespace
 
 NetworkBound compute_network_bound(const WalkInputs& inputs) {
-  const auto parts =
-      evaluate_all_parts(inputs.thread_count, std::bind_front(evaluate_hash_part, inputs));
+  const WalkGraph graph(inputs);
+  const WalkGraph::Adjacency arcs = graph.list_arcs(Direction::kForward);
+  const auto parts = evaluate_all_parts(inputs.thread_count, [&](const HashRange& hashes) {
+    return evaluate_hash_part(inputs, graph, arcs, hashes);
+  });
   NetworkBound bound{.coverage = 1};
   for (const PartResult& part : parts) bound.coverage = subtract_loss(bound.coverage, part.loss);
 
@@ -267,8 +298,9 @@ NetworkBound compute_network_bound(const WalkInputs& inputs) {
 }
 
 PairMatrix compute_pair_bounds(const WalkInputs& inputs, std::span<const RouterId> routers) {
+  const WalkGraph graph(inputs);
   const auto compute_losses = [&](const HashRange& hashes) {
-    return compute_pair_losses(inputs, hashes, routers);
+    return compute_pair_losses(inputs, graph, hashes, routers);
   };
   PairMatrix bounds(routers.size(), std::vector<double>(routers.size(), 1));
   for (const PairMatrix& losses : evaluate_all_parts(inputs.thread_count, compute_losses)) {

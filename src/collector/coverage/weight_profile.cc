@@ -39,8 +39,8 @@ TimelineId ProfileCalculator::combine_timelines(TimelineId left, TimelineId righ
 WeightProfile ProfileCalculator::convert_recording(const ContextRecording& recording) {
   WeightProfile profile;
   if (hashes_.begin > 0) profile.push_back({static_cast<uint32_t>(hashes_.begin - 1), kAlwaysOne});
-  for (const HashSegment& segment : recording.segments) {
-    if (segment.end <= hashes_.begin) continue;
+  const auto first = std::ranges::upper_bound(recording.segments, hashes_.begin, {}, &HashSegment::end);
+  for (const HashSegment& segment : std::span(first, recording.segments.end())) {
     TimelineId timeline = kAlwaysZero;
     for (const Holding& holding : recording.get_holdings(segment)) {
       timeline = combine_timelines<Operation::kMax>(timeline, convert_holding(holding));
@@ -110,11 +110,14 @@ TimelineId ProfileCalculator::find_or_add_timeline(const Timeline& timeline) {
 }
 
 TimelineId ProfileCalculator::convert_holding(const Holding& holding) {
+  const auto [entry, is_new] =
+      holding_timelines_.try_emplace({holding.begin_us, holding.end_us, holding.retained_share});
+  if (!is_new) return entry->second;
   Timeline timeline;
   if (holding.begin_us > start_us_) append_step(holding.begin_us, 0, timeline);
   append_step(holding.end_us, holding.retained_share, timeline);
   if (holding.end_us < end_us_) append_step(end_us_, 0, timeline);
-  return find_or_add_timeline(timeline);
+  return entry->second = find_or_add_timeline(timeline);
 }
 
 TimelineId ProfileCalculator::merge_steps(Operation operation, const Timeline& left,

@@ -5,6 +5,7 @@
 #include <absl/container/node_hash_map.h>
 
 #include <cstdint>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -76,6 +77,7 @@ class ProfileCalculator {
   // Both are indexed by TimelineId.
   std::vector<const Timeline*> timelines_;
   std::vector<double> min_weights_;
+  absl::flat_hash_map<std::tuple<int64_t, int64_t, double>, TimelineId> holding_timelines_;
   absl::flat_hash_map<std::pair<TimelineId, TimelineId>, TimelineId> min_results_;
   absl::flat_hash_map<std::pair<TimelineId, TimelineId>, TimelineId> max_results_;
 };
