@@ -16,7 +16,7 @@
 namespace flowstitch::collector {
 
 // Hash slices only filter the search for overlaps, so their count affects no result.
-inline constexpr size_t kSliceCount = 1024;
+inline constexpr size_t kSliceCount = 512;
 using SliceMask = std::array<uint64_t, kSliceCount / kWordBits>;
 
 // A mass that is held at some critical times.
