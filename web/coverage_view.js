@@ -13,6 +13,7 @@ import {createTiles} from './tiles.js';
 import {createTimeline, getTimelinePointCount} from './timeline.js';
 
 const PAIR_IDS = ['ingress', 'egress'];
+const MAX_HEAT_MAP_SIZE = 500;
 
 const periodPanel = new Panel({'timeline': createTimeline, 'period-gaps': createPeriodGaps});
 const pairPanel = new Panel({'heat-map': createPairMap});
@@ -103,7 +104,8 @@ function loadEpochDetails(report) {
   pathPanel.loadData(
       (signal) => fetchPaths(epoch, signal), `${epoch} ${report.revision} ${getState('path')}`);
   pairPanel.loadData(async (signal) => {
-    const matrix = await fetchJson('report/pairs', {epoch}, {signal});
+    const matrix =
+        await fetchJson('report/pairs', {epoch, max_size: String(MAX_HEAT_MAP_SIZE)}, {signal});
     fillRouterOptions(matrix.routers);
     return matrix;
   }, report.revision);
@@ -123,9 +125,19 @@ function fillRouterOptions(routers) {
 }
 
 /** @param {PairMatrix} matrix */
-function createPairMap({routers, min_coverage: bounds, min_listed_coverage: coverages}) {
+function createPairMap(matrix) {
+  const {routers, group_size: groupSize, min_coverage: bounds, min_listed_coverage: coverages} =
+      matrix;
+  const groupText = groupSize > 1 ? ` (the worst pair of ${groupSize} × ${groupSize} routers)` : '';
   return createHeatMap({
     routers,
+    groupSize,
+    getPair: (row, column) => {
+      const offset = matrix.worst_pair?.[row][column] ?? 0;
+      return [
+        row * groupSize + Math.floor(offset / groupSize), column * groupSize + offset % groupSize
+      ];
+    },
     colorClasses: [...COVERAGE_CLASSES, {name: 'absent', label: 'no path'}],
     getColorClass: (row, column) => getCoverageClass(coverages[row][column]),
     describeCell: (row, column) => {
@@ -133,7 +145,7 @@ function createPairMap({routers, min_coverage: bounds, min_listed_coverage: cove
       if (coverage === null) return 'no path';
       const bound = bounds[row][column] ?? coverage;
       const detourText = bound < coverage ? `, or ${formatCoverage(bound)} on a detour` : '';
-      return `at least ${formatCoverage(coverage)}${detourText}`;
+      return `at least ${formatCoverage(coverage)}${detourText}${groupText}`;
     },
   });
 }

@@ -9,31 +9,35 @@ const DEFAULT_CAPTION = 'Rows are ingress routers. Select a cell.';
 
 /** @param {HeatMap} map */
 export function createHeatMap(map) {
-  const {routers} = map;
-  const cells = createElement('div', 'cells', drawCells(map));
-  cells.classList.toggle('has-gridlines', routers.length <= MAX_GRIDLINE_COUNT);
+  const {routers, groupSize = 1, getPair = (row, column) => [row, column]} = map;
+  const labels = routers.filter((_, index) => index % groupSize === 0);
+  const cells = createElement('div', 'cells', drawCells(map, labels.length));
+  cells.classList.toggle('has-gridlines', labels.length <= MAX_GRIDLINE_COUNT);
+  /** @param {number[]} cell */
+  const getNames = ([row, column]) => getPair(row, column).map((index) => routers[index]);
   /** @param {number[]} cell */
   const describeCell = ([row, column]) =>
-      `${routers[row]} → ${routers[column]}: ${map.describeCell(row, column)}`;
+      `${getNames([row, column]).join(' → ')}: ${map.describeCell(row, column)}`;
   /** @param {MouseEvent} event */
   const findCell = (event) => {
     const {top, left, width} = cells.getBoundingClientRect();
     return [event.clientY - top, event.clientX - left].map(
-        (offset) => clampIndex(Math.floor(offset / width * routers.length), routers.length));
+        (offset) => clampIndex(Math.floor(offset / width * labels.length), labels.length));
   };
-  const selectedCell = ['ingress', 'egress'].map((name) => routers.indexOf(getState(name)));
+  const selectedCell =
+      ['ingress', 'egress'].map((name) => Math.floor(routers.indexOf(getState(name)) / groupSize));
   if (selectedCell.some((index) => index >= 0)) cells.append(createOutline(selectedCell));
   const captionText = selectedCell.includes(-1) ? DEFAULT_CAPTION : describeCell(selectedCell);
   const caption = createNote(captionText);
   cells.onmousemove = (event) => caption.replaceChildren(describeCell(findCell(event)));
   cells.onmouseleave = () => caption.replaceChildren(captionText);
   cells.onclick = (event) => {
-    const [ingress, egress] = findCell(event).map((index) => routers[index]);
+    const [ingress, egress] = getNames(findCell(event));
     updateState({ingress, egress, path: ''});
   };
   const grid = createElement(
-      'div', 'heat-map', createLabels(routers, 'left'), createLabels(routers, 'top'), cells);
-  grid.style.setProperty('--cell-size', `${100 / routers.length}%`);
+      'div', 'heat-map', createLabels(labels, 'left'), createLabels(labels, 'top'), cells);
+  grid.style.setProperty('--cell-size', `${100 / labels.length}%`);
   return [grid, caption, createLegend(map.colorClasses)];
 }
 
@@ -70,10 +74,11 @@ function createLabels(routers, offsetProperty) {
 /**
  * Draws one pixel per cell, which the style sheet scales.
  * @param {HeatMap} map
+ * @param {number} size
  */
-function drawCells({routers, colorClasses, getColorClass}) {
+function drawCells({colorClasses, getColorClass}, size) {
   const canvas = createElement('canvas', '', 'Heat map of the pairs of routers');
-  canvas.width = canvas.height = Math.max(routers.length, 1);
+  canvas.width = canvas.height = Math.max(size, 1);
   const style = getComputedStyle(document.documentElement);
   const colors = new Map(colorClasses.map(({name}) => {
     const hexDigits = style.getPropertyValue(`--${name}`).trim().slice(1);
@@ -81,9 +86,9 @@ function drawCells({routers, colorClasses, getColorClass}) {
   }));
   const image = new ImageData(canvas.width, canvas.height);
   const pixels = new DataView(image.data.buffer);
-  for (const row of routers.keys()) {
-    for (const column of routers.keys()) {
-      const offset = BYTES_PER_PIXEL * (row * routers.length + column);
+  for (let row = 0; row < size; ++row) {
+    for (let column = 0; column < size; ++column) {
+      const offset = BYTES_PER_PIXEL * (row * size + column);
       pixels.setUint32(offset, colors.get(getColorClass(row, column)) ?? 0);
     }
   }

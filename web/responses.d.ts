@@ -89,6 +89,8 @@ interface EpochReport extends Totals {
 
 interface PairMatrix {
   routers: string[];
+  group_size: number;
+  worst_pair?: number[][];
   min_coverage: (number|null)[][];
   min_listed_coverage: (number|null)[][];
 }

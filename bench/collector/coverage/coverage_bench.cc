@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "bench/collector/coverage/simulated_epoch.h"
+#include "collector/api/pair_listing.h"
 #include "collector/api/path_listing.h"
 #include "collector/history/history_builder.h"
 #include "common/base/error.h"
@@ -131,7 +132,12 @@ void time_path_listings(const EpochReport& report) {
   time_listing("the 50 worst paths through the largest router", {.router = hub, .limit = 50});
   time_listing("all paths through an edge router", {.router = edge});
   time_listing("all paths through the largest router", {.router = hub});
-  print_duration("the bounds of all pairs", [&] { report.get_pair_bounds(); });
+  print_duration("the web page's pairs", [&] {
+    size_t byte_count = 0;
+    write_pairs(deployment, report, /*max_size=*/500,
+                [&](auto bytes) { byte_count += bytes.size(); });
+    fmt::print("{} KiB for ", byte_count >> 10);
+  });
 }
 
 void run_benchmark(const std::string& directory, bool times_listings) {

@@ -237,28 +237,6 @@ Json describe_path(const Deployment& deployment, const EpochReport& report,
   return result;
 }
 
-Json describe_pairs(const Deployment& deployment, const EpochReport& report) {
-  const std::vector<RouterId>& routers = report.get_edge_routers();
-  Json names = Json::array();
-  Json rows = Json::array();
-  Json listed_rows = Json::array();
-  for (size_t ingress = 0; ingress < routers.size(); ++ingress) {
-    names.push_back(describe_router(deployment, routers[ingress]));
-    const std::vector<double>& bounds = report.get_pair_bounds()[ingress];
-    Json& row = rows.emplace_back();
-    Json& listed_row = listed_rows.emplace_back();
-    for (size_t egress = 0; egress < routers.size(); ++egress) {
-      const auto coverage = report.get_paths().get_pair_coverage(routers[ingress], routers[egress]);
-      row.push_back(coverage ? Json(std::min(*coverage, bounds[egress])) : Json());
-      listed_row.push_back(describe_optional(coverage));
-    }
-  }
-  return {{"epoch", report.get_summary().epoch()},
-          {"routers", std::move(names)},
-          {"min_coverage", std::move(rows)},
-          {"min_listed_coverage", std::move(listed_rows)}};
-}
-
 Json describe_routers(const Deployment& deployment, const EpochReport& report) {
   Json routers = Json::array();
   for (const RouterRecording& recording : report.get_recordings().routers) {

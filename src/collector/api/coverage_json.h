@@ -30,7 +30,6 @@ nlohmann::ordered_json describe_intervals(std::span<const TimeInterval> interval
 nlohmann::ordered_json describe_path(const Deployment& deployment, const EpochReport& report,
                                      const RoutedPath& path);
 
-nlohmann::ordered_json describe_pairs(const Deployment& deployment, const EpochReport& report);
 nlohmann::ordered_json describe_routers(const Deployment& deployment, const EpochReport& report);
 
 }  // namespace flowstitch::collector

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "collector/api/coverage_json.h"
+#include "collector/api/pair_listing.h"
 #include "collector/api/path_listing.h"
 #include "collector/api/router_downtime.h"
 #include "collector/api/shard_batches.h"
@@ -84,8 +85,12 @@ ApiResponse serve_paths(const CoverageSources& sources, const EpochReportPointer
 }
 
 ApiResponse serve_pairs(const CoverageSources& sources, const EpochReportPointer& report,
-                        const ApiRequest& /*request*/) {
-  return {format_json(describe_pairs(sources.context.deployment, *report))};
+                        const ApiRequest& request) {
+  const size_t max_size = request.get_integer("max_size", 1, kNoRouter).value_or(kNoRouter);
+  return {.write_body = [&deployment = sources.context.deployment, report,
+                         max_size](const ByteSink& sink) {
+    write_pairs(deployment, *report, max_size, sink);
+  }};
 }
 
 ApiResponse serve_routers(const CoverageSources& sources, const EpochReportPointer& report,
@@ -147,36 +152,37 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources) {
     return std::bind_front(serve_epoch, sources, handler);
   };
   const ApiParameter epoch{"epoch", "Default: the latest reported epoch", "integer"};
-  return {{"GET", "/v1/coverage", "Coverage and gaps of a period",
-           add_time_range_parameters({{"points", "Greatest length of the series", "integer"}}),
-           std::bind_front(serve_period, sources),
-           "The period's totals, its 100 largest gaps, and the totals of its equal parts"},
-          {"GET",
-           "/v1/report",
-           "Coverage report of one epoch",
-           {epoch,
-            {"paths", "List paths. Each of the following parameters implies it", "boolean"},
-            {"ingress", "Only paths that start at this router"},
-            {"egress", "Only paths that end at this router"},
-            {"router", "Only paths through this router"},
-            {"below", "Only paths with less than this coverage", "number"},
-            {"limit", "Only this many paths, by ascending coverage", "integer"},
-            {"details", "Add each hop's ranges and the reasons for each loss", "boolean"}},
-           std::bind_front(serve_report, sources),
-           "The report, with one path per line. Status 404 until it is published, and once "
-           "it has expired"},
-          {"GET",
-           "/v1/report/pairs",
-           "Coverage of each ingress-egress pair in one epoch",
-           {epoch},
-           bind_report(serve_pairs),
-           "Two matrices of lower bounds, with one row per ingress router"},
-          {"GET",
-           "/v1/report/routers",
-           "Flow table utilization in one epoch",
-           {epoch},
-           bind_report(serve_routers),
-           "One entry per router"}};
+  return {
+      {"GET", "/v1/coverage", "Coverage and gaps of a period",
+       add_time_range_parameters({{"points", "Greatest length of the series", "integer"}}),
+       std::bind_front(serve_period, sources),
+       "The period's totals, its 100 largest gaps, and the totals of its equal parts"},
+      {"GET",
+       "/v1/report",
+       "Coverage report of one epoch",
+       {epoch,
+        {"paths", "List paths. Each of the following parameters implies it", "boolean"},
+        {"ingress", "Only paths that start at this router"},
+        {"egress", "Only paths that end at this router"},
+        {"router", "Only paths through this router"},
+        {"below", "Only paths with less than this coverage", "number"},
+        {"limit", "Only this many paths, by ascending coverage", "integer"},
+        {"details", "Add each hop's ranges and the reasons for each loss", "boolean"}},
+       std::bind_front(serve_report, sources),
+       "The report, with one path per line. Status 404 until it is published, and once "
+       "it has expired"},
+      {"GET",
+       "/v1/report/pairs",
+       "Coverage of each ingress-egress pair in one epoch",
+       {epoch, {"max_size", "Group consecutive routers into at most this many rows", "integer"}},
+       bind_report(serve_pairs),
+       "Two matrices of lower bounds, with one row per ingress router"},
+      {"GET",
+       "/v1/report/routers",
+       "Flow table utilization in one epoch",
+       {epoch},
+       bind_report(serve_routers),
+       "One entry per router"}};
 }
 
 PeriodCoverage ClusterCoverage::get_period_coverage(const EpochRange& range) const {

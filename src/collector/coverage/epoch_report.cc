@@ -191,10 +191,13 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
                   summary_.gaps_size());
 }
 
-const PairMatrix& EpochReport::get_pair_bounds() const {
-  std::call_once(pair_bounds_flag_, [&] {
-    pair_bounds_ = compute_pair_bounds(analysis_->get_walk_inputs(), get_edge_routers());
-  });
+std::shared_ptr<const PairMatrix> EpochReport::get_pair_bounds(size_t group_size) const {
+  const std::lock_guard lock(pair_bounds_mutex_);
+  if (pair_group_size_ != group_size) {
+    pair_bounds_ = std::make_shared<const PairMatrix>(
+        compute_pair_bounds(analysis_->get_walk_inputs(), get_edge_routers(), group_size));
+    pair_group_size_ = group_size;
+  }
   return pair_bounds_;
 }
 

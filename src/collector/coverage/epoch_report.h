@@ -43,8 +43,8 @@ class EpochReport {
     return paths_->get_routes().get_edge_routers();
   }
 
-  // The result of compute_pair_bounds for the edge routers. The first call computes it.
-  const PairMatrix& get_pair_bounds() const;
+  // The result of compute_pair_bounds for the edge routers. The last one is cached.
+  std::shared_ptr<const PairMatrix> get_pair_bounds(size_t group_size = 1) const;
 
   // Evaluates and visits the paths to the edge router `egress`.
   void visit_paths(RouterId egress, const PathVisitor& visit_path) const {
@@ -57,8 +57,9 @@ class EpochReport {
   std::shared_ptr<const ManifestAnalysis> analysis_;
   std::shared_ptr<const ListedPaths> paths_;  // Refers to analysis_.
   pb::CoverageSummary summary_;
-  mutable std::once_flag pair_bounds_flag_;
-  mutable PairMatrix pair_bounds_;
+  mutable std::mutex pair_bounds_mutex_;
+  mutable size_t pair_group_size_ = 0;
+  mutable std::shared_ptr<const PairMatrix> pair_bounds_;
 };
 
 using EpochReportPointer = std::shared_ptr<const EpochReport>;

@@ -83,14 +83,16 @@ class WalkGraph {
   void add_contexts(RouterId router) {
     const RouterRecording& recording = recordings_.routers[router];
     const size_t first_index = arc_recordings_.size();
-    for (const ContextRecording& context : recording.recordings) arc_recordings_.push_back(&context);
+    for (const ContextRecording& context : recording.recordings)
+      arc_recordings_.push_back(&context);
     for (const uint32_t hops : recording.observed_hops) {
       const Context context = unpack_hops(router, hops);
       const ContextRecording* found = recordings_.find_context(context);
-      arcs_.push_back({find_tail(context.previous, router), find_head(router, context.next),
-                       found == nullptr
-                           ? kUnownedIndex
-                           : static_cast<uint32_t>(first_index + (found - recording.recordings.data()))});
+      arcs_.push_back(
+          {find_tail(context.previous, router), find_head(router, context.next),
+           found == nullptr
+               ? kUnownedIndex
+               : static_cast<uint32_t>(first_index + (found - recording.recordings.data()))});
     }
   }
 
@@ -164,7 +166,8 @@ class WalkSearch {
  private:
   const WeightProfile& get_weights(uint32_t recording_index) {
     WeightProfile& weights = weights_[recording_index];
-    if (weights.empty()) weights = calculator_.convert_recording(graph_.get_recording(recording_index));
+    if (weights.empty())
+      weights = calculator_.convert_recording(graph_.get_recording(recording_index));
     return weights;
   }
 
@@ -224,15 +227,20 @@ PartResult evaluate_hash_part(const WalkInputs& inputs, const WalkGraph& graph,
 // A pass per ingress would be exact. Three passes suffice for a bound, because a pair's walks are
 // among those from its ingress, and also among those to its egress.
 PairMatrix compute_pair_losses(const WalkInputs& inputs, const WalkGraph& graph,
-                               const HashRange& hashes, std::span<const RouterId> routers) {
+                               const HashRange& hashes, std::span<const RouterId> routers,
+                               size_t group_size) {
   ProfileCalculator calculator(inputs.timing, inputs.epoch, hashes);
   WalkSearch search(graph, calculator);
   const auto find_router_weights = [&](std::initializer_list<Terminal> roots, Direction direction) {
     const VertexProfiles profiles = search.find_least_weights(roots, graph.list_arcs(direction));
     const Terminal end = direction == Direction::kForward ? Terminal::kEgress : Terminal::kIngress;
     std::vector<WeightProfile> weights;
-    for (const RouterId router : routers) {
-      weights.push_back(calculator.remove_time(profiles[get_terminal_vertex(router, end)]));
+    for (size_t index = 0; index < routers.size(); ++index) {
+      if (index % group_size == 0) weights.push_back(make_covered_profile());
+      const WeightProfile profile =
+          calculator.remove_time(profiles[get_terminal_vertex(routers[index], end)]);
+      const WeightProfile earlier = weights.back();
+      calculator.compute_min_max(earlier, profile, profile, weights.back());
     }
     return weights;
   };
@@ -241,9 +249,9 @@ PairMatrix compute_pair_losses(const WalkInputs& inputs, const WalkGraph& graph,
   const auto undelivered =
       find_router_weights({Terminal::kDiscard, Terminal::kUnobservedExit}, Direction::kBackward);
 
-  PairMatrix losses(routers.size());
+  PairMatrix losses(to_egress.size());
   WeightProfile weights;
-  for (size_t ingress = 0; ingress < routers.size(); ++ingress) {
+  for (size_t ingress = 0; ingress < losses.size(); ++ingress) {
     for (const WeightProfile& egress_weights : to_egress) {
       calculator.compute_min_max(undelivered[ingress], delivered[ingress], egress_weights, weights);
       losses[ingress].push_back(1 - calculator.compute_coverage(weights));
@@ -297,14 +305,16 @@ NetworkBound compute_network_bound(const WalkInputs& inputs) {
   return bound;
 }
 
-PairMatrix compute_pair_bounds(const WalkInputs& inputs, std::span<const RouterId> routers) {
+PairMatrix compute_pair_bounds(const WalkInputs& inputs, std::span<const RouterId> routers,
+                               size_t group_size) {
   const WalkGraph graph(inputs);
   const auto compute_losses = [&](const HashRange& hashes) {
-    return compute_pair_losses(inputs, graph, hashes, routers);
+    return compute_pair_losses(inputs, graph, hashes, routers, group_size);
   };
-  PairMatrix bounds(routers.size(), std::vector<double>(routers.size(), 1));
+  const size_t group_count = (routers.size() + group_size - 1) / group_size;
+  PairMatrix bounds(group_count, std::vector<double>(group_count, 1));
   for (const PairMatrix& losses : evaluate_all_parts(inputs.thread_count, compute_losses)) {
-    for (size_t ingress = 0; ingress < routers.size(); ++ingress) {
+    for (size_t ingress = 0; ingress < group_count; ++ingress) {
       std::ranges::transform(bounds[ingress], losses[ingress], bounds[ingress].begin(),
                              subtract_loss);
     }

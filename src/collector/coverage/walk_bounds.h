@@ -31,8 +31,10 @@ struct NetworkBound {
 
 NetworkBound compute_network_bound(const WalkInputs& inputs);
 
-// Indexed like `routers`, by ingress and then by egress. The egress of a lost or discarded packet
-// is unknown, so its walk counts for every pair with its ingress.
-PairMatrix compute_pair_bounds(const WalkInputs& inputs, std::span<const RouterId> routers);
+// Indexed by groups of `group_size` consecutive `routers`, by ingress and then by egress. The
+// egress of a lost or discarded packet is unknown, so its walk counts for every pair with its
+// ingress.
+PairMatrix compute_pair_bounds(const WalkInputs& inputs, std::span<const RouterId> routers,
+                               size_t group_size = 1);
 
 }  // namespace flowstitch::collector

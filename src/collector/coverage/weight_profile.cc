@@ -39,7 +39,8 @@ TimelineId ProfileCalculator::combine_timelines(TimelineId left, TimelineId righ
 WeightProfile ProfileCalculator::convert_recording(const ContextRecording& recording) {
   WeightProfile profile;
   if (hashes_.begin > 0) profile.push_back({static_cast<uint32_t>(hashes_.begin - 1), kAlwaysOne});
-  const auto first = std::ranges::upper_bound(recording.segments, hashes_.begin, {}, &HashSegment::end);
+  const auto first =
+      std::ranges::upper_bound(recording.segments, hashes_.begin, {}, &HashSegment::end);
   for (const HashSegment& segment : std::span(first, recording.segments.end())) {
     TimelineId timeline = kAlwaysZero;
     for (const Holding& holding : recording.get_holdings(segment)) {

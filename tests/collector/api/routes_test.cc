@@ -99,6 +99,17 @@ TEST_F(RoutesTest, GivesThePairMatrix) {
   EXPECT_EQ(pairs["min_coverage"][0][1], 0.75);
 }
 
+TEST_F(RoutesTest, GroupsTheRoutersOfThePairMatrix) {
+  EXPECT_EQ(fetch_json("/v1/report/pairs", {{"max_size", "2"}}), fetch_json("/v1/report/pairs"));
+  const Json pairs = fetch_json("/v1/report/pairs", {{"max_size", "1"}});
+  EXPECT_EQ(pairs["routers"], Json::parse(R"(["a","c"])"));
+  EXPECT_EQ(pairs["group_size"], 2);
+  EXPECT_EQ(pairs["min_listed_coverage"], Json::parse("[[0.75]]"));
+  EXPECT_EQ(pairs["min_coverage"], Json::parse("[[0.75]]"));
+  EXPECT_EQ(pairs["worst_pair"], Json::parse("[[2]]"));  // From c to a.
+  EXPECT_THROW(fetch_json("/v1/report/pairs", {{"max_size", "0"}}), InputError);
+}
+
 TEST_F(RoutesTest, NamesThePeriodOfAPathThatWasNotAlwaysRouted) {
   inputs.add_link_event(kSecondUs, {0, 1, 1, false});
   inputs.save_objects(store);

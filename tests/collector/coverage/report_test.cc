@@ -184,7 +184,7 @@ TEST_F(ReportTest, ReportsTheUnownedRemainderOfDiscardedTraffic) {
   ASSERT_EQ(summary.gaps_size(), 2);
   EXPECT_EQ(summary.gaps(0).reason(), pb::Gap::UNASSIGNED);
   EXPECT_EQ(summary.gaps(1).reason(), pb::Gap::DISCARD);
-  EXPECT_EQ(reports.get_report(kEpoch)->get_pair_bounds(),
+  EXPECT_EQ(*reports.get_report(kEpoch)->get_pair_bounds(),
             (std::vector<std::vector<double>>{{0.5, 0.5}, {1, 1}}));
 }
 

@@ -32,6 +32,7 @@ class RandomWalks {
     const double coverage = compute_network_bound(walk_inputs).coverage;
     EXPECT_EQ(coverage, compute_reference_bound());
     const auto pair_bounds = compute_pair_bounds(walk_inputs, kWalkRouters);
+    const auto group_bounds = compute_pair_bounds(walk_inputs, kWalkRouters, 2);
     for (const std::vector<Context>& walk : walks_) {
       const double walk_coverage =
           ReferenceCoverage(inputs_, walk).compute_constant_coverage(list_times());
@@ -39,6 +40,8 @@ class RandomWalks {
         if (walk.back().next == kNoRouter && egress != walk.back().router) continue;
         EXPECT_LE(pair_bounds[walk[0].router][egress], walk_coverage);
         EXPECT_GE(pair_bounds[walk[0].router][egress], coverage);
+        EXPECT_LE(group_bounds[walk[0].router / 2][egress / 2], walk_coverage);
+        EXPECT_GE(group_bounds[walk[0].router / 2][egress / 2], coverage);
       }
     }
     return coverage;
