@@ -62,9 +62,10 @@ void print_offline_results(const testbed::Scenario& scenario, const std::set<std
       PlanInput input{{scenario.topology.router_names, links}, list_edge_routers(demands)};
       input.loads = planner.compute_context_loads(input.topology, demands);
       for (const double budget : scenario.record_budgets) input.routers.push_back({budget});
-      const Plan plan =
-          planner.solve(input, make_deadline_check(CLOCK_MONOTONIC, kOfflineTimeLimitUs / 2),
-                        make_deadline_check(CLOCK_MONOTONIC, kOfflineTimeLimitUs));
+      const Plan plan = planner.solve(
+          input, SolveTimer([](double share) {
+            return make_deadline_check(CLOCK_MONOTONIC, std::llround(share * kOfflineTimeLimitUs));
+          }));
       min_coverage = std::min(min_coverage, plan.evaluation.min_coverage);
       missing_share +=
           (1 - plan.evaluation.total_coverage) * sample_count / kOfflineSamplesPerEpoch;

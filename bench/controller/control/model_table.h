@@ -71,8 +71,8 @@ class ModelTable {
   router::RouterAssignment received_;
   router::RouterAssignment assignment_;  // The part of received_ that has started.
   // By version. A period ends at its deactivation only if the table revokes it.
-  router::DeactivationTimes deactivation_times_us_;
-  router::DeactivationTimes end_times_us_;
+  std::map<uint32_t, int64_t> deactivation_times_us_;
+  std::map<uint32_t, int64_t> end_times_us_;
   std::vector<router::ReceivedVersion> epoch_versions_;
   std::unordered_map<uint32_t, ContextState> contexts_;
   std::vector<Record> records_;                          // A heap.

@@ -98,6 +98,7 @@ void VersionService::handle_status(int64_t now_us, pb::ControllerStatus status) 
   if (!has_leader || status.leader_term() != leader_status_->status.leader_term()) {
     recent_.reset();
     ++status_session_;
+    if (leader_status_) former_timelines_ = leader_status_->status.timelines();
   }
   if (!status.versions().empty()) {
     const int64_t time_us = status.deactivation_us() != 0 ? status.deactivation_us()
@@ -113,6 +114,7 @@ void VersionService::send_summary() {
   const uint32_t known_version =
       status.versions().empty() ? 0 : status.versions().rbegin()->version();
   pb::StoreSummary summary = recent_->summary;
+  *summary.mutable_former_timelines() = std::exchange(former_timelines_, {});
   for (const VersionPointer& version : recent_->active) {
     if (version->get_number() <= known_version) continue;
     summary.add_newer_versions(version->content.data(), version->content.size());

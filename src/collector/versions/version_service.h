@@ -90,6 +90,7 @@ class VersionService : public StateMachine {
   bool has_outdated_fences_ = false;              // In copied_epoch_.
   std::shared_ptr<const RecentVersions> recent_;  // The result of the last successful read.
   uint64_t status_session_ = 0;                   // Rises with each new leader.
+  VersionTimelines former_timelines_;             // Of the former leader, until they are passed on.
   uint64_t confirmation_count_ = 0;
 
   mutable std::mutex status_mutex_;

@@ -21,14 +21,19 @@ DeadlineCheck BackgroundSolver::start_deadline(int64_t duration_us) const {
   };
 }
 
+SolveTimer BackgroundSolver::make_timer(int64_t duration_us) const {
+  return [this, duration_us](double share) {
+    return start_deadline(std::llround(share * static_cast<double>(duration_us)));
+  };
+}
+
 void BackgroundSolver::start_solve(SolveRequest request) {
   if (std::exchange(is_solving_, true)) return;
   const auto input = std::make_shared<const SolveRequest>(std::move(request));
   const auto plan = std::make_shared<Plan>();
   executor_.submit_task(
       [this, input, plan] {
-        *plan = planner_.solve(input->network, start_deadline(input->duration_us / 2),
-                               start_deadline(input->duration_us), input->start);
+        *plan = planner_.solve(input->network, make_timer(input->duration_us), input->start);
       },
       [this, input, plan](int64_t /*now_us*/) {
         is_solving_ = false;
@@ -57,9 +62,8 @@ void BackgroundSolver::start_alternatives(std::shared_ptr<const SolveRequest> re
   const auto result = std::make_shared<Alternatives>();
   executor_.submit_task(
       [this, result, request = std::move(request), plan = std::move(plan)] {
-        *result = solve_alternatives(planner_, request->network, *plan, [&](double share) {
-          return start_deadline(std::llround(share * static_cast<double>(request->duration_us)));
-        });
+        *result =
+            solve_alternatives(planner_, request->network, *plan, make_timer(request->duration_us));
       },
       [this, result](int64_t /*now_us*/) { alternatives_ = *result; });
 }

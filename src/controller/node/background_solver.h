@@ -43,6 +43,7 @@ class BackgroundSolver {
 
  private:
   DeadlineCheck start_deadline(int64_t duration_us) const;
+  SolveTimer make_timer(int64_t duration_us) const;
   void start_alternatives(std::shared_ptr<const SolveRequest> request,
                           std::shared_ptr<const Plan> plan);
 

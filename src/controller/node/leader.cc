@@ -84,6 +84,9 @@ void Leader::handle_report(int64_t now_us, RouterId router, const pb::RouterRepo
 void Leader::handle_summary(int64_t now_us, uint16_t collector, const pb::StoreSummary& summary) {
   publisher_.handle_summary(now_us, collector, summary);
   fencing_.handle_summary(now_us, summary);
+  for (const pb::VersionTimeline& timeline : summary.former_timelines()) {
+    timelines_.adopt_timeline(timeline);
+  }
 }
 
 void Leader::handle_link_event(int64_t now_us, const pb::TopologyUpdate& update) {

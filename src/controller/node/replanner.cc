@@ -231,8 +231,8 @@ Forecast Replanner::make_forecast(const PlanRequest& request,
 SolveRequest Replanner::make_solve_request(const PlanRequest& request, const ControlInput& input,
                                            SolveSchedule::DueStep due) const {
   const bool is_last_solve = due.step == SolveSchedule::Step::kShortSolve;
-  return {planner_.make_steady_input(input),
-          is_last_solve && request.target ? *request.target : input.current, due.duration_us,
+  return {planner_.make_steady_input(input), request.target ? *request.target : input.current,
+          due.duration_us,
           /*compares_alternatives=*/is_last_solve};
 }
 
@@ -241,6 +241,7 @@ void Replanner::maintain_model(int64_t now_us) {
       !has_elapsed(now_us, follower_fit_us_, config_.timing.epoch_us / kFollowerFitsPerEpoch))
     return;
   follower_fit_us_ = now_us;
+  planner_.prepare_search();
   planner_.fit_traffic(list_loads(estimator_.list_traffic()));
   has_recent_fit_ = true;
 }
@@ -305,12 +306,12 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
 
 PlanResult Replanner::plan_first_version(const PlanRequest& request, const PlanInput& network) {
   Planner planner(config_.planner);
-  const RangeAssignment assignment =
-      config_.demands.empty() ? planner_.plan_unknown_traffic(network)
-                              : planner
-                                    .solve(network, start_deadline(kInitialDeadlineUs / 2),
-                                           start_deadline(kInitialDeadlineUs))
-                                    .assignment;
+  const SolveTimer timer = [this](double share) {
+    return start_deadline(std::llround(share * kInitialDeadlineUs));
+  };
+  const RangeAssignment assignment = config_.demands.empty()
+                                         ? planner_.plan_unknown_traffic(network)
+                                         : planner.solve(network, timer).assignment;
   has_unplanned_links_ = false;
   const Forecast forecast = make_steady_forecast(network);
   return make_result(

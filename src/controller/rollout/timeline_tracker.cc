@@ -2,6 +2,10 @@
 
 namespace flowstitch::controller {
 
+bool TimelineTracker::is_pending(uint32_t version) const {
+  return entries_.contains(version) && !entries_.at(version).timeline.has_ended();
+}
+
 void TimelineTracker::add_version(const Version& version) {
   uint32_t last_ended_version = 0;
   for (const auto& [number, entry] : entries_) {
@@ -13,12 +17,18 @@ void TimelineTracker::add_version(const Version& version) {
   entries_[version.get_number()].timeline = version.get_info().timeline();
 }
 
+void TimelineTracker::adopt_timeline(const pb::VersionTimeline& timeline) {
+  if (timeline.sent_us() == 0) return;
+  const auto [entry, is_new] = entries_.try_emplace(timeline.version(), Entry{timeline});
+  if (is_new) entry->second.timeline.set_has_ended(true);
+}
+
 void TimelineTracker::handle_commit(int64_t now_us, uint32_t version) {
-  if (entries_.contains(version)) entries_[version].timeline.set_committed_us(now_us);
+  if (is_pending(version)) entries_[version].timeline.set_committed_us(now_us);
 }
 
 void TimelineTracker::handle_send(int64_t now_us, uint32_t version) {
-  if (!entries_.contains(version)) return;
+  if (!is_pending(version)) return;
   Entry& entry = entries_[version];
   entry.timeline.set_sent_us(now_us);
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {

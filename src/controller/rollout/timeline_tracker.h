@@ -19,6 +19,8 @@ class TimelineTracker {
 
   // `version` holds the result of list_timelines(), so the ended timelines are no longer kept.
   void add_version(const Version& version);
+  // Keeps a former leader's timeline as it is, so that the next version stores it.
+  void adopt_timeline(const pb::VersionTimeline& timeline);
   // Both ignore a version that add_version() has not received.
   void handle_commit(int64_t now_us, uint32_t version);
   void handle_send(int64_t now_us, uint32_t version);
@@ -35,6 +37,8 @@ class TimelineTracker {
     size_t router_count = 0;  // Of those that were reporting when the version was sent.
     std::set<RouterId> pending_routers;
   };
+
+  bool is_pending(uint32_t version) const;
 
   const ControllerConfig& config_;
   const RouterTracker& routers_;

@@ -29,9 +29,6 @@ struct RouterVersion {
 
 using RouterVersionPointer = std::shared_ptr<const RouterVersion>;
 
-// By number, the deactivated versions that are still recorded, and when each became redundant.
-using DeactivationTimes = std::map<uint32_t, int64_t>;
-
 struct NumberedHashKey {
   uint32_t id = 0;
   HashKey bytes{};

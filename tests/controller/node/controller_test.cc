@@ -599,12 +599,14 @@ TEST_F(ControllerTest, PlanForASurgeEndsWithIt) {
 }
 
 TEST_F(ControllerTest, TakesOverAndAnswersLinkEventBeforeTheLeaseExpires) {
+  const int64_t first_send_us = cluster_->list_versions().at(0).send_us();
   const int64_t loss_us = cluster_->get_time_us();
   cluster_->set_partitioned(cluster_->get_leader(), true);
   cluster_->set_topology(make_config().topology);
   run_without_gaps(0.2);
   EXPECT_LT(find_version("topology").value().send_us(),
             loss_us + make_config().get_lease_seconds() * kSecondUs);
+  EXPECT_EQ(cluster_->list_versions().at(0).send_us(), first_send_us);
 }
 
 TEST_F(ControllerTest, RestartedControllersContinueTheRepairWhileRoutersReconnect) {
