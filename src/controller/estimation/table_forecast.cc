@@ -2,6 +2,8 @@
 
 #include <algorithm>
 #include <cmath>
+#include <optional>
+#include <utility>
 
 #include "common/base/hash_ranges.h"
 #include "controller/estimation/context_join.h"
@@ -59,7 +61,13 @@ class TableForecaster {
       : input_(input),
         now_(convert_time(input.now_us)),
         deactivation_(
-            convert_time(input.now_us + input.delivery_us + 2 * input.timing.get_guard_us())) {}
+            convert_time(input.now_us + input.delivery_us + 2 * input.timing.get_guard_us())) {
+    for (const TableState& table : input.tables) {
+      unseen_shares_.push_back(
+          is_open(table) ? std::optional(1 - compute_appeared_share(get_report_time(table)))
+                         : std::nullopt);
+    }
+  }
 
   Forecast build_forecast() {
     for (const TableState& table : input_.tables) {
@@ -73,6 +81,7 @@ class TableForecaster {
     const EpochInterval rest{deactivation_, 2};
     const FirstArrivals kept = compute_first_arrivals({}, rest);
     const FirstArrivals gained = compute_first_arrivals({now_, deactivation_}, {now_, rest.end});
+    forecast_.contexts.reserve(input_.traffic.size());
     for (const TrafficEstimate& traffic : input_.traffic) {
       const EpochCounts remaining = count_for_former_owner(kept, traffic);
       const EpochCounts total = count_for_new_owner(gained, traffic);
@@ -111,12 +120,11 @@ class TableForecaster {
   // The router has measured how many flows in progress such an owner has seen in the open epoch.
   EpochCounts count_for_former_owner(const FirstArrivals& arrivals,
                                      const TrafficEstimate& traffic) const {
-    const TableState& table = input_.tables[traffic.context.router];
-    if (!is_open(table)) return count_for_new_owner(arrivals, traffic);
-    const double unseen_share = 1 - compute_appeared_share(get_report_time(table));
+    const std::optional<double>& unseen_share = unseen_shares_[traffic.context.router];
+    if (!unseen_share) return count_for_new_owner(arrivals, traffic);
     const double continued_count = std::max(traffic.continued_count, 0.0);
     const double open_count =
-        std::clamp(traffic.unseen_continued_count / unseen_share, 0.0, 2 * continued_count);
+        std::clamp(traffic.unseen_continued_count / *unseen_share, 0.0, 2 * continued_count);
     return arrivals.count_flows(traffic.new_flow_rate, {open_count, continued_count});
   }
 
@@ -136,31 +144,37 @@ class TableForecaster {
     const bool is_deferred = move.cutover_us % input_.timing.epoch_us == 0;
     const double receipt = is_deferred ? cutover : std::min(convert_time(move.commit_us), now_);
     const EpochInterval start = is_oldest ? EpochInterval() : EpochInterval{receipt, cutover};
-    std::vector<FirstArrivals> gains;
-    std::vector<FirstArrivals> losses;
-    for (const TableState& table : input_.tables) {
-      gains.push_back(compute_first_arrivals(start, {get_report_time(table), deactivation_}));
-      losses.push_back(
-          compute_first_arrivals({}, {std::max(get_report_time(table), cutover), deactivation_}));
+    RouterId router = kNoRouter;
+    FirstArrivals gains;
+    FirstArrivals losses;
+    auto traffic = input_.traffic.begin();
+    for (const RangeChange& change : move.changes) {
+      const uint64_t key = change.context.pack();
+      while (traffic != input_.traffic.end() && traffic->context.pack() < key) ++traffic;
+      if (traffic == input_.traffic.end()) return;
+      if (traffic->context != change.context) continue;
+      if (std::exchange(router, change.context.router) != change.context.router) {
+        const double report_time = get_report_time(input_.tables[router]);
+        gains = compute_first_arrivals(start, {report_time, deactivation_});
+        losses = compute_first_arrivals({}, {std::max(report_time, cutover), deactivation_});
+      }
+      EpochCounts& counts = forecast_.committed_counts[router];
+      if (change.gained_share > 0) {
+        counts += (is_oldest ? count_for_former_owner(gains, *traffic)
+                             : count_for_new_owner(gains, *traffic)) *
+                  change.gained_share;
+      }
+      if (change.lost_share > 0) {
+        counts += count_for_former_owner(losses, *traffic) * -change.lost_share;
+      }
     }
-    join_by_context(input_.traffic, std::span(move.changes),
-                    [&](const TrafficEstimate& traffic, const RangeChange& change) {
-                      const RouterId router = change.context.router;
-                      EpochCounts& counts = forecast_.committed_counts[router];
-                      if (change.gained_share > 0) {
-                        counts += (is_oldest ? count_for_former_owner(gains[router], traffic)
-                                             : count_for_new_owner(gains[router], traffic)) *
-                                  change.gained_share;
-                      }
-                      if (change.lost_share > 0)
-                        counts +=
-                            count_for_former_owner(losses[router], traffic) * -change.lost_share;
-                    });
   }
 
   const ForecastInput& input_;
   double now_;
   double deactivation_;  // Of a version that is published now.
+  // By router, of the flows in progress at its last report. Absent before the open epoch.
+  std::vector<std::optional<double>> unseen_shares_;
   Forecast forecast_;
 };
 

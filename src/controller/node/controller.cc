@@ -160,11 +160,12 @@ void Controller::start_planning(int64_t now_us) {
   planning_start_us_ = now_us;
   const auto result = std::make_shared<PlanResult>();
   planner_executor_.submit_task(
-      [this, now_us, routes = routes_, samples = std::exchange(samples_, {}), proposal, result,
-       is_follower = !leader_] {
+      [this, now_us, routes = routes_, samples = std::exchange(samples_, {}), proposal, result] {
         replanner_.add_observations(now_us, routes, samples);
-        if (is_follower) replanner_.maintain_model(now_us);
         if (proposal) *result = replanner_.update_plan(proposal->request);
+        if (!result->tables && !result->has_deferred_search && !has_newer_routes_) {
+          replanner_.maintain_model(now_us);
+        }
       },
       [this, proposal, result, term = leader_ ? leader_->get_term() : 0](int64_t end_us) {
         is_planning_ = false;
@@ -198,7 +199,10 @@ void Controller::send_status(int64_t now_us) {
   const Message message = make_message(Channel::kStatus, status_);
   for (uint16_t index = 0; index < config_.shards.get_shard_count() * kReplicaCount; ++index) {
     const NodeId collector{Role::kCollector, index};
-    if (transport_.get_queued_bytes(collector) == 0) transport_.send_message(collector, message);
+    // A new leader plans only after the answers to its first status.
+    if (sequence == 1 || transport_.get_queued_bytes(collector) == 0) {
+      transport_.send_message(collector, message);
+    }
   }
 }
 

@@ -17,7 +17,7 @@ namespace flowstitch::controller {
 namespace {
 
 constexpr int64_t kInitialDeadlineUs = 10 * kSecondUs;
-constexpr int64_t kFollowerFitsPerEpoch = 4;
+constexpr int64_t kFitsPerEpoch = 6;
 // The time limit of each stage of a search. A repair is urgent, and a later search refines it.
 constexpr int64_t kRepairStageUs = 125 * kMillisecondUs;
 constexpr int64_t kDecisionStageUs = 250 * kMillisecondUs;
@@ -46,12 +46,13 @@ constexpr double kMaxRecentLossShare = 0.5;
 // Up to this peak utilization, neither the moves nor the headroom of a plan justify keeping a gap.
 constexpr double kAmpleUtilization = 0.7;
 
-double count_entering_flows(std::span<const ContextLoad> loads) {
-  double flow_count = 1;
-  for (const ContextLoad& load : loads) {
-    if (load.context.previous == kNoRouter) flow_count += load.flow_count;
-  }
-  return flow_count;
+// The active versions that move ranges although no link event has forced them to.
+size_t count_optional_moves(const PlanRequest& request) {
+  return std::ranges::count_if(
+      std::span(request.versions).subspan(1), [](const VersionPointer& version) {
+        const pb::VersionInfo& info = version->get_info();
+        return info.moved_share() > 0 && info.cause() != get_cause_name(VersionCause::kTopology);
+      });
 }
 
 // The share of all hops that differ between two routings of the same flows.
@@ -145,13 +146,8 @@ void Replanner::add_observations(int64_t now_us, const RoutesPointer& routes,
 void Replanner::change_routes(const RoutesPointer& routes) {
   const bool is_first = std::exchange(routes_, routes) == nullptr;
   is_target_outdated_ = true;
-  std::vector<ContextLoad> before;
-  if (!is_first) {
-    // Routes have begun to change already, so an earlier fit is better, if there is one.
-    if (!std::exchange(has_recent_fit_, false))
-      planner_.fit_traffic(list_loads(estimator_.list_traffic()));
-    before = planner_.list_model_loads();
-  }
+  const std::vector<ContextLoad> before =
+      is_first ? std::vector<ContextLoad>() : planner_.list_model_loads();
   const Topology known = topology_;
   for (Link& link : topology_.links) link.is_up = false;
   for (const Link& link : routes->topology.links) topology_.set_link(link);
@@ -236,14 +232,15 @@ SolveRequest Replanner::make_solve_request(const PlanRequest& request, const Con
           /*compares_alternatives=*/is_last_solve};
 }
 
+// A link event shifts the estimates by the traffic matrix, and must not wait for a fit.
 void Replanner::maintain_model(int64_t now_us) {
-  if (!traffic_start_us_ ||
-      !has_elapsed(now_us, follower_fit_us_, config_.timing.epoch_us / kFollowerFitsPerEpoch))
+  if (!traffic_start_us_ || !knows_loads(now_us) ||
+      !has_elapsed(now_us, last_fit_us_, config_.timing.epoch_us / kFitsPerEpoch)) {
     return;
-  follower_fit_us_ = now_us;
-  planner_.prepare_search();
+  }
+  last_fit_us_ = now_us;
   planner_.fit_traffic(list_loads(estimator_.list_traffic()));
-  has_recent_fit_ = true;
+  planner_.prepare_search();
 }
 
 // A new leader takes what the plan was chosen for from its version, and so searches no sooner than
@@ -260,7 +257,7 @@ void Replanner::adopt_plan(const PlanRequest& request, std::span<const TrafficEs
   }
   plan.evaluation.min_coverage = request.current->get_info().min_coverage();
   plan.evaluation.total_coverage = request.current->get_info().total_coverage();
-  trigger_.handle_search(plan, /*is_converged=*/true);
+  trigger_.handle_search(plan, /*move_count=*/0, /*is_converged=*/true);
 }
 
 PlanResult Replanner::update_plan(const PlanRequest& request) {
@@ -346,12 +343,7 @@ bool Replanner::has_lasting_overload(int64_t now_us) const {
 double Replanner::compute_version_cost(const PlanRequest& request,
                                        const PlanAssessment& current) const {
   const double cost = kVersionCost + kMinRelativeGain * current.get_flow_cost();
-  const auto is_move = [](const VersionPointer& version) {
-    return version->get_info().moved_share() > 0 &&
-           version->get_info().cause() != get_cause_name(VersionCause::kTopology);
-  };
-  const auto move_count = std::ranges::count_if(std::span(request.versions).subspan(1), is_move);
-  return cost * std::pow(kCostFactorPerMove, move_count);
+  return cost * std::pow(kCostFactorPerMove, count_optional_moves(request));
 }
 
 bool Replanner::pays_for_version(const PlanRequest& request, const ControlInput& input,
@@ -387,26 +379,22 @@ bool Replanner::knows_loads(int64_t now_us) const {
 
 PlanResult Replanner::choose_plan(const PlanRequest& request, ControlInput& input,
                                   bool is_decision_due) {
-  using Change = SolveTrigger::Change;
   PlanAssessment current = planner_.assess_current_plan(input);
   update_history(request, current.evaluation);
   const bool has_new_owners = !request.may_keep_ranges || has_unplanned_links_;
   const bool needs_repair = current.needs_repair;
-  const Change change =
-      knows_loads(request.now_us) && current.cost > compute_version_cost(request, current)
-          ? trigger_.detect_change(current, input.network.routers,
-                                   count_entering_flows(input.network.loads))
-          : Change::kNone;
-  is_target_outdated_ |= change != Change::kNone;
-  input.tries_level_plans = change == Change::kFreeSpace;
+  const size_t move_count = count_optional_moves(request);
+  const bool is_due = knows_loads(request.now_us) &&
+                      current.cost > compute_version_cost(request, current) &&
+                      trigger_.is_search_due(current, input.network, move_count);
+  input.tries_level_plans = is_due && has_room_for_loss(current.evaluation, input.network);
 
   // A search that only the loads call for yields to a link event, but not twice in a row.
   const bool is_required =
       has_new_owners || is_decision_due || (needs_repair && request.needs_boundary);
   const bool may_yield = !std::exchange(has_deferred_search_, false) && !is_required;
-  has_deferred_search_ =
-      change != Change::kNone && may_yield && (request.needs_version || needs_repair);
-  const bool needs_search = is_required || (change != Change::kNone && !has_deferred_search_);
+  has_deferred_search_ = is_due && may_yield && (request.needs_version || needs_repair);
+  const bool needs_search = is_required || (is_due && !has_deferred_search_);
   if (!needs_search && !needs_repair) return {.evaluation = std::move(current.evaluation)};
 
   const DeadlineCheck is_preempted =
@@ -416,7 +404,7 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, ControlInput& inpu
           ? planner_.improve_plan(input, [&] { return start_stage(is_decision_due, is_preempted); })
           : planner_.remove_overlaps(input);
   current = improvement.current;
-  has_recent_fit_ |= needs_search;
+  if (needs_search) last_fit_us_ = request.now_us;
   if (is_preempted && is_preempted()) {
     has_deferred_search_ = true;
     return {.evaluation = std::move(current.evaluation)};
@@ -436,7 +424,9 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, ControlInput& inpu
     const PlanAssessment& chosen = is_accepted ? improvement.plan.assessment : current;
     // One stage of a search may not suffice to adapt a target to other routes or loads.
     const bool is_converged = improvement.is_converged && !(is_decision_due && is_target_outdated_);
-    trigger_.handle_search(chosen, chosen.is_lossless() || is_converged || !is_accepted);
+    trigger_.handle_search(chosen, is_accepted ? 0 : move_count,
+                           chosen.is_lossless() || is_converged || !is_accepted);
+    is_target_outdated_ |= is_accepted;
   }
   has_unplanned_links_ = false;
   return result;

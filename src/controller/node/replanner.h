@@ -71,7 +71,7 @@ class Replanner {
   void add_observations(int64_t now_us, const RoutesPointer& routes,
                         std::span<const LoadSample> samples);
 
-  // Both need an earlier call of add_observations(). The first is for a follower.
+  // Both need an earlier call of add_observations(). Call the first when nothing is urgent.
   void maintain_model(int64_t now_us);
   PlanResult update_plan(const PlanRequest& request);
 
@@ -113,18 +113,17 @@ class Replanner {
   Topology topology_;  // Every link that was ever named or observed. Only those of routes_ are up.
   bool has_unplanned_links_ = false;
   size_t observed_context_count_ = 0;
-  bool has_recent_fit_ = false;  // The traffic matrix was fitted since the last route change.
-  double rerouted_share_ = 0;    // Per epoch, as a moving average.
+  int64_t last_fit_us_ = 0;    // Of the traffic matrix.
+  double rerouted_share_ = 0;  // Per epoch, as a moving average.
   int64_t last_update_us_ = 0;
   double assessed_coverage_ = 1;
   std::optional<int64_t> traffic_start_us_;
   int64_t last_lossless_us_ = 0;
 
   uint64_t term_ = 0;  // Of the last request.
-  int64_t follower_fit_us_ = 0;
   SolveTrigger trigger_;
   bool has_deferred_search_ = false;  // The last due search has yielded to a link event.
-  // The routes or the loads have changed since the last request to the background solver.
+  // Routes have changed, or loads have needed a repair, since the background solver's last request.
   bool is_target_outdated_ = false;
 
   int64_t last_advice_us_ = 0;

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <optional>
-#include <span>
 
 #include "controller/planner/control_objective.h"
 
@@ -11,22 +10,21 @@ namespace flowstitch::controller {
 
 class SolveTrigger {
  public:
-  enum class Change : uint8_t {
-    kNone,
-    kLoss,      // The loss or the tables' loads differ by more than the noise of the estimates.
-    kFreeSpace  // As above, and the slots that have become free could hold much of the loss.
-  };
+  // `plan` is in force after a search, which `move_count` moves in flight may have held back.
+  // Unless `is_converged`, a further search is due at once.
+  void handle_search(const PlanAssessment& plan, size_t move_count, bool is_converged);
 
-  // `plan` is in force after a search. Unless `is_converged`, a further search is due at once.
-  void handle_search(const PlanAssessment& plan, bool is_converged);
-
-  // `current` assesses the plan in force, for the capacities in `routers` and `flow_count` flows.
-  Change detect_change(const PlanAssessment& current, std::span<const RouterCapacity> routers,
-                       double flow_count) const;
+  // `current` assesses the plan in force under the loads of `network`.
+  bool is_search_due(const PlanAssessment& current, const PlanInput& network,
+                     size_t move_count) const;
 
  private:
   std::optional<PlanAssessment> chosen_;
+  size_t move_count_ = 0;
   bool is_converged_ = false;
 };
+
+// True if the tables' free slots could hold the flows that `evaluation` misses.
+bool has_room_for_loss(const PlanEvaluation& evaluation, const PlanInput& network);
 
 }  // namespace flowstitch::controller

@@ -25,7 +25,7 @@ void ModelRouter::add_hash_key(uint32_t key_id, uint32_t key_check) {
 }
 
 bool ModelRouter::accept_assignment(const pb::Assignment& assignment) {
-  if (assignment.router_incarnation() != get_incarnation()) return false;
+  if (ignores_assignments_ || assignment.router_incarnation() != get_incarnation()) return false;
   const std::pair before(get_oldest_version(), get_newest_version());
   for (const pb::VersionRanges& version : assignment.versions()) {
     if (version.version() <= before.second) continue;

@@ -33,6 +33,7 @@ class ModelRouter {
   double get_shed_count() const { return shed_count_; }
   // As after a restart in an epoch whose budget the previous process has used.
   void exhaust_budget() { is_budget_exhausted_ = true; }
+  void set_ignores_assignments(bool ignores) { ignores_assignments_ = ignores; }
   // Replaces a key with the same id.
   void add_hash_key(uint32_t key_id, uint32_t key_check = 0);
 
@@ -54,6 +55,7 @@ class ModelRouter {
   std::map<Context, HashRanges> ranges_;  // The union of versions_.
   std::map<Context, Counts> counts_;
   bool is_budget_exhausted_ = false;
+  bool ignores_assignments_ = false;
   Epoch first_epoch_ = 0;
   int64_t time_us_ = 0;
   double offered_count_ = 0;

@@ -652,31 +652,26 @@ TEST_F(ControllerTest, AnswersSurgeAtOnceBesideAFlappingLink) {
   EXPECT_EQ(event_count, event_times_us.size());
 }
 
-// One router after another fails before it has acknowledged the version that moves its ranges.
-TEST_F(ControllerTest, ActiveVersionsStayWithinTheLimitWhileRolloutsAreBlocked) {
-  ControllerConfig config = make_config();
-  config.fence_after_epochs = 0;
-  cluster_ = std::make_unique<ModelCluster>(
-      config, config.demands,
-      ModelOptions{.min_delivery_us = 20 * kSecondUs, .max_delivery_us = 25 * kSecondUs});
+// kCore keeps reporting, but never acknowledges the version that takes its ranges.
+TEST_F(ControllerTest, ActiveVersionsStayWithinTheLimitWhileARolloutIsBlocked) {
+  cluster_->get_router(kCore).set_ignores_assignments(true);
+  request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
   size_t max_active_count = 0;
-  for (int second = 0; second < 120; ++second) {
-    request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/second % 2 == 0);
-    const auto router = static_cast<RouterId>(kCoreCount + second / 5 % 8);
-    cluster_->set_partitioned({Role::kRouter, router}, second % 5 != 4);
-    for (int index = 0; index < 4; ++index) {
-      cluster_->set_topology(config.topology);
-      run_without_gaps(0.25 / 60);
+  for (int index = 0; index < 80; ++index) {
+    request_drain(cluster_->get_etcd(), kCore + 1, /*is_drained=*/index / 2 % 2 == 0);
+    cluster_->set_topology(make_config().topology);
+    cluster_->run_epochs(0.5 / 60, [&] {
+      EXPECT_EQ(compute_min_coverage(), 1);
       max_active_count =
           std::max(max_active_count, read_active_versions(cluster_->get_etcd()).size());
-    }
+    });
   }
-  EXPECT_GT(max_active_count, kVersionQuota);
   EXPECT_LE(max_active_count, kMaxActiveVersionCount);
   EXPECT_TRUE(
       std::ranges::any_of(cluster_->list_versions(), &pb::VersionInfo::only_removes_ranges));
-  run_without_gaps(1.5);
+  run_without_gaps(0.5);
   EXPECT_EQ(cluster_->get_status().versions_size(), 1);
+  EXPECT_EQ(cluster_->get_status().versions(0).link_event_count(), 80);
 }
 
 class TwoShardControllerTest : public ControllerTest {
