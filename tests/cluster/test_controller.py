@@ -74,6 +74,28 @@ def test_fence_restores_coverage_while_router_is_down(tmp_path):
         wait_until(lambda: get_controller_status(cluster)["versions"][-1]["cause"] == "return")
 
 
+def test_shard_without_a_quorum_delays_no_version_and_later_lists_each(tmp_path):
+    scenario_path = generate_scenario(tmp_path, "--epochs", 10, "--epoch-seconds", 2)
+    for index in range(3, 6):
+        append_table(
+            scenario_path, "event", at=1.0, kind="kill", node=f"collector:{index}", duration=14.0
+        )
+    # The next leader does not know of the versions that the first one could not save.
+    append_table(
+        scenario_path, "event", at=13.0, kind="kill", node="controller:leader", duration=1.0
+    )
+    source, target = (tmp_path / "links.csv").read_text().splitlines()[1].split(",")[:2]
+    for at, kind in [(2.0, "link_down"), (4.0, "link_up"), (6.0, "link_down")]:
+        append_table(scenario_path, "event", at=at, kind=kind, source=source, target=target)
+    with start_cluster(scenario_path, tmp_path / "run", "--shards", 2) as cluster:
+        assert cluster.wait_for_summary()["violations"] == []
+        versions = list_versions(cluster)
+        answer = next(row for row in versions if row["link_event_count"] > 0)
+        assert answer["send_us"] < cluster.description["start_us"] + 15e6
+        listed = cluster.get_json("/v1/versions", collector_index=3, **{"from": "1h"})["versions"]
+        assert {row["version"] for row in listed} >= {row["version"] for row in versions}
+
+
 def test_status_states_what_the_objective_costs_on_a_tight_network(tmp_path):
     options = ["--family=rings", "--budget=600", "--epochs=4"]
     scenario_path = generate_scenario(tmp_path, *options, routers=16, flows=8000)

@@ -117,8 +117,8 @@ def check_versions(history: History) -> Results:
     first_rows: dict[int, Any] = {}
     for listing in listings:
         for row in listing.body["versions"]:
-            # A version is saved before it is sent, so `send_us` is not part of it.
-            content = {**row, "send_us": None}
+            # A version is saved before it is sent, so its later times are not part of it.
+            content = {**row, "send_us": None, "timeline": None}
             expected = first_rows.setdefault(row["version"], content)
             yield None if content == expected else f"{listing} has {content}, expected {expected}"
 
