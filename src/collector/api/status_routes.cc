@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <future>
+#include <map>
 #include <nlohmann/json.hpp>
 
 #include "collector/api/clock_errors.h"
 #include "collector/api/coverage_json.h"
 #include "common/api/json_text.h"
+#include "common/base/parallel.h"
 #include "common/revision/server.h"
 #include "common/versions/version.h"
 
@@ -240,6 +242,35 @@ ApiResponse serve_replica(const ApiContext& context, const StatusSources& source
   return {format_json(describe_local_replica(context, sources))};
 }
 
+// A shard never receives the versions that began and ended while it had no quorum, unless their
+// leader lasts until its return.
+Json add_missed_versions(const ApiContext& context, const ApiRequest& request, Json local_rows) {
+  ApiRequest shard_request{
+      .path = request.path, .parameters = request.parameters, .cancellation = request.cancellation};
+  shard_request.parameters.erase("local_shard");
+  shard_request.parameters.emplace("local_shard", "true");
+  std::vector<Json> lists(context.deployment.get_shard_count());
+  run_tasks(lists.size(), {lists.size()}, [&](size_t shard, size_t /*thread_index*/) {
+    if (shard == context.get_local_shard()) return;
+    try {
+      lists[shard] = Json::parse(context.fetch_from_shard(shard, shard_request)).at("versions");
+    } catch (const Error&) {
+      return;  // It has no quorum, or has release 0.6.0, under which every shard has every version.
+    }
+  });
+  lists.insert(lists.begin(), std::move(local_rows));
+  std::map<uint32_t, Json> rows;
+  for (Json& list : lists) {
+    for (Json& row : list) {
+      const uint32_t number = row.at("version");
+      rows.try_emplace(number, std::move(row));
+    }
+  }
+  Json merged = Json::array();
+  for (auto& [number, row] : rows) merged.push_back(std::move(row));
+  return merged;
+}
+
 ApiResponse serve_versions(const ApiContext& context, const StatusSources& sources,
                            const ApiRequest& request) {
   const Timing& timing = context.deployment.timing;
@@ -251,7 +282,9 @@ ApiResponse serve_versions(const ApiContext& context, const StatusSources& sourc
   if (range.first <= range.last) {
     versions = sources.versions.list_versions(range.first, range.last, request.cancellation);
   }
-  return {format_json({{"versions", describe_versions(context.deployment, versions)}})};
+  Json rows = describe_versions(context.deployment, versions);
+  if (!request.get_flag("local_shard")) rows = add_missed_versions(context, request, rows);
+  return {format_json({{"versions", std::move(rows)}})};
 }
 
 ApiResponse serve_health(const ApiContext& /*context*/, const StatusSources& sources,
@@ -267,31 +300,33 @@ ApiRoutes make_status_routes(const ApiContext& context, const StatusSources& sou
   const auto bind = [&](auto handler) {
     return std::bind_front(handler, std::cref(context), sources);
   };
-  return {{.method = "GET",
-           .path = "/healthz",
-           .summary = "Whether this replica is healthy",
-           .handle = bind(serve_health),
-           .response_description = "Its state. Status 503 unless that is healthy",
-           .is_public = true},
-          {"GET",
-           "/v1/status",
-           "Controller, rollout and routers",
-           {{"replicas", "Also ask every collector for its state", "boolean"}},
-           bind(serve_status),
-           "The last status that the leader sent. Needs no quorum"},
-          {"GET",
-           "/v1/replica",
-           "State of this replica",
-           {{"quorum", "Fail with status 503 if it reaches no other replica", "boolean"}},
-           bind(serve_replica),
-           "Its state, peers and disk use"},
-          {.method = "GET",
-           .path = "/v1/versions",
-           .summary = "Assignment versions",
-           .parameters = add_time_range_parameters(),
-           .handle = bind(serve_versions),
-           .response_description = "The versions that were in force in the period, ascending",
-           .is_bulk = true}};
+  return {
+      {.method = "GET",
+       .path = "/healthz",
+       .summary = "Whether this replica is healthy",
+       .handle = bind(serve_health),
+       .response_description = "Its state. Status 503 unless that is healthy",
+       .is_public = true},
+      {"GET",
+       "/v1/status",
+       "Controller, rollout and routers",
+       {{"replicas", "Also ask every collector for its state", "boolean"}},
+       bind(serve_status),
+       "The last status that the leader sent. Needs no quorum"},
+      {"GET",
+       "/v1/replica",
+       "State of this replica",
+       {{"quorum", "Fail with status 503 if it reaches no other replica", "boolean"}},
+       bind(serve_replica),
+       "Its state, peers and disk use"},
+      {.method = "GET",
+       .path = "/v1/versions",
+       .summary = "Assignment versions",
+       .parameters = add_time_range_parameters(
+           {{"local_shard", "List only the versions that this collector's shard has", "boolean"}}),
+       .handle = bind(serve_versions),
+       .response_description = "The versions that were in force in the period, ascending",
+       .is_bulk = true}};
 }
 
 }  // namespace flowstitch::collector
