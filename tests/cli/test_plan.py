@@ -128,10 +128,14 @@ def test_rejects_an_invalid_option(tmp_path, line_network, option):
 def test_plan_for_a_generated_network_is_valid(tmp_path, family, budget, has_full_coverage):
     generate_scenario(tmp_path, f"--family={family}", f"--budget={budget}", routers=40, flows=36000)
     options = ["--demands", tmp_path / "demands.csv", f"--budget={budget}", "--time-limit=1"]
-    plan, _ = compute_plan(tmp_path, tmp_path / "links.csv", *options)
+    plan, summary = compute_plan(tmp_path, tmp_path / "links.csv", *options)
     assert_plan_is_valid(plan, tmp_path, budget)
     assert (plan["min_coverage"] == 1) == has_full_coverage
     assert plan["min_coverage"] >= 0.1
+    assert plan["min_coverage"] <= plan["min_coverage_bound"] + 1e-6
+    assert plan["total_coverage"] <= plan["total_coverage_bound"] + 1e-6
+    assert (plan["total_coverage_bound"] == 1) == has_full_coverage
+    assert ("No plan exceeds" in summary) != has_full_coverage
 
 
 def test_states_what_the_worst_path_costs_and_what_overlap_recovers(tmp_path):

@@ -60,16 +60,17 @@ class LevelDescent {
   }
 
   std::vector<Level> run_cycles(const DeadlineCheck& is_expired) {
+    const bool is_start_late = is_expired && is_expired();
     for (int cycle = 0; cycle < kMaxCycleCount; ++cycle) {
       cycle_gain_ = 0;
       min_move_gain_ = kRelativeRoundingError * std::reduce(costs_.begin(), costs_.end());
       for (Level step = kFirstStep; step > 0; step /= kStepDivisor) {
         for (const Level signed_step : {step, -step}) move_single_variables(signed_step);
         for (const Level signed_step : {step, -step}) move_tied_variables(signed_step);
-        if (cycle > 0 && is_expired && is_expired()) return levels_;
+        if (!is_start_late && is_expired && is_expired()) return levels_;
       }
       if (cycle_gain_ <= kMinRelativeCycleGain * sum_recording_router_costs()) break;
-      if (is_expired && is_expired()) break;
+      if (is_start_late) break;
     }
     return levels_;
   }

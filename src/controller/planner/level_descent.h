@@ -46,7 +46,7 @@ struct LevelModel {
   std::vector<EpochCounts> router_loads;  // At the start.
 };
 
-// Returns the level of each variable.
+// Returns the level of each variable. A call after the deadline still tries each step size once.
 std::vector<Level> minimize_level_cost(const LevelModel& model, const DeadlineCheck& is_expired);
 
 }  // namespace flowstitch::controller

@@ -7,7 +7,6 @@
 namespace flowstitch::controller {
 namespace {
 
-constexpr uint64_t kHashesPerLevel = kHashSpaceSize / kMaxLevel;
 constexpr Level kUnknownLevel = -1;
 // Added to each context of a router that cannot record, so that idle paths avoid it too.
 constexpr double kMinExcludedFlowCount = 1;

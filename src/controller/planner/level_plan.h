@@ -13,6 +13,8 @@
 
 namespace flowstitch::controller {
 
+inline constexpr uint64_t kHashesPerLevel = kHashSpaceSize / kMaxLevel;
+
 using VertexLevels = std::vector<Level>;  // Indexed by VertexId.
 
 // Returns the levels behind the current ranges, or nullopt if they are not those of a level plan.

@@ -25,11 +25,14 @@ constexpr int kPlanFormatVersion = 1;
 constexpr size_t kMaxSummaryRowCount = 10;
 constexpr double kUsableTimeShare = 0.95;
 constexpr double kBudgetSearchTimeShare = 0.1;
-constexpr double kAlternativeTimeShare = 0.1;  // For each of two solves.
-constexpr double kRepairTimeShare = 0.05;      // For each stage of the repair of one link failure.
+constexpr double kPlanTimeShare = 0.85;
+// Of the time that remains after the plan. The two alternatives share the rest.
+constexpr double kBoundTimeShare = 0.4;
+constexpr double kRepairTimeShare = 0.05;  // For each stage of the repair of one link failure.
 
 struct PlanReport {
   Plan plan;
+  CoverageBound bound;
   std::vector<double> full_coverage_budgets;  // By router.
   std::optional<Alternatives> alternatives;   // Absent at full coverage.
   std::vector<LinkFailure> link_failures;
@@ -37,8 +40,8 @@ struct PlanReport {
 
 // A generous bound on the time to lay out, evaluate and write a plan after the search has ended.
 double estimate_output_seconds(const PlanInput& input) {
-  constexpr double kSecondsPerContext = 12e-6;
-  constexpr double kSecondsPerRouterAndLink = 1e-7;
+  constexpr double kSecondsPerContext = 2e-6;
+  constexpr double kSecondsPerRouterAndLink = 2e-8;
   return kSecondsPerContext * static_cast<double>(input.loads.size()) +
          kSecondsPerRouterAndLink *
              static_cast<double>(input.routers.size() * input.topology.links.size());
@@ -50,6 +53,8 @@ nlohmann::ordered_json build_plan_header(const PlanInput& input, const PlanRepor
   nlohmann::ordered_json header = {{"format_version", kPlanFormatVersion},
                                    {"min_coverage", evaluation.min_coverage},
                                    {"total_coverage", evaluation.total_coverage},
+                                   {"min_coverage_bound", report.bound.min_coverage},
+                                   {"total_coverage_bound", report.bound.total_coverage},
                                    {"peak_utilization", evaluation.peak_utilization},
                                    {"has_overlap", evaluation.has_overlap},
                                    {"is_converged", report.plan.is_converged},
@@ -205,6 +210,10 @@ std::string format_summary(const OfflinePlanRequest& request, const PlanInput& i
       "Minimum path coverage  {:.4f}\nTotal coverage         {:.4f}\nPeak utilization       "
       "{:.4f}\n",
       evaluation.min_coverage, evaluation.total_coverage, evaluation.peak_utilization);
+  if (evaluation.min_coverage < kFullCoverage) {
+    text += fmt::format("No plan exceeds {:.4f} on the worst path or {:.4f} in total.\n",
+                        report.bound.min_coverage, report.bound.total_coverage);
+  }
   if (request.demands_path.empty()) {
     text += fmt::format("Assumed equal demands that total {:.0f}% of the budgets; see --demands.\n",
                         100 * kAssumedUtilization);
@@ -246,28 +255,25 @@ std::string write_offline_plan(const OfflinePlanRequest& request) {
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
   Planner planner(request.options);
   const PlanInput input = read_plan_input(request, planner);
-  const int64_t solve_start_us = read_clock_us(CLOCK_MONOTONIC);
-  const double solve_seconds = kUsableTimeShare * request.time_limit_seconds -
-                               convert_to_seconds(solve_start_us - start_us) -
-                               estimate_output_seconds(input);
-  const auto make_deadline = [&](double share) {
-    return [end_us = solve_start_us + convert_to_us(share * solve_seconds)] {
-      return read_clock_us(CLOCK_MONOTONIC) >= end_us;
+  const int64_t end_us = start_us + convert_to_us(kUsableTimeShare * request.time_limit_seconds -
+                                                  estimate_output_seconds(input));
+  // For a solve that may take `time_share` of the time that remains now. None runs beyond `end_us`.
+  const auto make_timer = [&](double time_share) -> SolveTimer {
+    const double limit_us =
+        time_share * static_cast<double>(end_us - read_clock_us(CLOCK_MONOTONIC));
+    return [=](double share) {
+      return make_deadline_check(CLOCK_MONOTONIC,
+                                 std::min<int64_t>(std::llround(share * limit_us),
+                                                   end_us - read_clock_us(CLOCK_MONOTONIC)));
     };
   };
   PlanReport report;
   report.full_coverage_budgets =
-      planner.compute_full_coverage_budgets(input, make_deadline(kBudgetSearchTimeShare));
-  const double plan_share = 1 - 2 * kAlternativeTimeShare;
-  report.plan =
-      planner.solve(input, [&](double share) { return make_deadline(share * plan_share); });
+      planner.compute_full_coverage_budgets(input, make_timer(kBudgetSearchTimeShare)(1));
+  report.plan = planner.solve(input, make_timer(kPlanTimeShare));
   if (report.plan.evaluation.min_coverage < kFullCoverage) {
-    const int64_t remaining_us =
-        solve_start_us + convert_to_us(solve_seconds) - read_clock_us(CLOCK_MONOTONIC);
-    const double limit_seconds = convert_to_seconds(remaining_us) / 2;
-    report.alternatives = solve_alternatives(planner, input, report.plan, [&](double share) {
-      return make_deadline_check(CLOCK_MONOTONIC, convert_to_us(share * limit_seconds));
-    });
+    report.bound = planner.compute_upper_bound(input, make_timer(kBoundTimeShare));
+    report.alternatives = solve_alternatives(planner, input, report.plan, make_timer(0.5));
   }
   if (report.plan.limiting_routers.empty() && report.alternatives) {
     report.plan.limiting_routers = rank_by_budget_increase(input, report);

@@ -12,6 +12,7 @@
 #include "controller/planner/route_cache.h"
 #include "controller/planner/slice_layout.h"
 #include "controller/planner/slice_plan.h"
+#include "controller/planner/upper_bound.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -41,12 +42,14 @@ Candidate make_candidate(const PlanningProblem& problem, RangesByContext ranges,
   return {std::move(ranges), std::move(evaluation), std::move(limiting_weights)};
 }
 
-// Trimming the middle keeps both ends, from which infer_levels recovers the levels.
+// Trimming the middle keeps both ends, from which infer_levels recovers the levels. Whole levels
+// keep the number of distinct bounds small, to which the time of an evaluation is proportional.
 HashRanges trim_ranges(const HashRanges& ranges, double kept_share) {
   HashRanges trimmed;
   for (const auto& [begin, end] : ranges) {
     const auto half_width =
-        static_cast<uint64_t>(static_cast<double>(end - begin) * kept_share / 2);
+        static_cast<uint64_t>(static_cast<double>(end - begin) * kept_share / 2) / kHashesPerLevel *
+        kHashesPerLevel;
     trimmed.insert(trimmed.end(), {{begin, begin + half_width}, {end - half_width, end}});
   }
   return normalize_ranges(std::move(trimmed));
@@ -179,6 +182,11 @@ Plan Planner::solve(const PlanInput& input, const SolveTimer& start_timer,
             .is_converged = !problem.is_expired()};
   plan.assignment = list_ranges(problem.graph, std::move(best.ranges));
   return plan;
+}
+
+CoverageBound Planner::compute_upper_bound(const PlanInput& input, const SolveTimer& start_timer) {
+  const SolveClock clock(start_timer);
+  return bound_coverage({routes_->get_graph(input), input, {}, options_, {}}, clock);
 }
 
 PlanEvaluation Planner::evaluate(const PlanInput& input, const RangeAssignment& assignment) {

@@ -62,6 +62,12 @@ struct PlanEvaluation {
   double peak_utilization = 0;       // Greatest load / record_budget.
 };
 
+// No plan for an input exceeds either figure. No plan need reach both.
+struct CoverageBound {
+  double min_coverage = 1;
+  double total_coverage = 1;
+};
+
 // A router whose budget limits coverage.
 struct LimitingRouter {
   RouterId router = 0;
@@ -101,6 +107,9 @@ class Planner {
   // For callers that have not moved to SolveTimer.
   Plan solve(const PlanInput& input, const DeadlineCheck& is_half_expired,
              const DeadlineCheck& is_expired, const RangeAssignment& start = {});
+
+  // More time gives lower bounds. The bound of the total needs PlanInput::demands.
+  CoverageBound compute_upper_bound(const PlanInput& input, const SolveTimer& start_timer = {});
 
   // Costs a small part of a solve.
   PlanEvaluation evaluate(const PlanInput& input, const RangeAssignment& assignment);

@@ -90,6 +90,32 @@ TEST(LocalSearch, FindsIndependentSetsThatAreNearlyAlwaysOptimal) {
   EXPECT_GE(optimal_count, 95);
 }
 
+void expect_exact_conflicts(const TestNetwork& network) {
+  Planner planner;
+  RouteCache routes(/*thread_count=*/3);
+  const ContextGraph& graph = routes.get_graph(make_plan_input(planner, network, 1));
+  std::vector<std::set<ContextId>> expected(graph.get_routed_count());
+  visit_paths(network, [&](const std::vector<Context>& path, double) {
+    for (const Context& first : path) {
+      for (const Context& second : path) {
+        if (first != second)
+          expected.at(graph.find_context(first)).insert(graph.find_context(second));
+      }
+    }
+  });
+  const auto expect_lists = [&](const ConflictGraph& conflicts, ContextId id_step) {
+    for (ContextId id = 0; id < expected.size(); id += id_step) {
+      Pattern actual(conflicts[id].begin(), conflicts[id].end());
+      std::ranges::sort(actual);
+      ASSERT_EQ(actual, std::vector(expected[id].begin(), expected[id].end()));
+    }
+  };
+  Pattern some_ids;
+  for (ContextId id = 0; id < expected.size(); id += 7) some_ids.push_back(id);
+  expect_lists(*routes.get_some_conflicts(some_ids), 7);
+  expect_lists(*routes.get_conflicts({}), 1);
+}
+
 TEST(ConflictGraph, HasExactlyThePairsThatShareAPath) {
   for (uint32_t seed = 0; seed < 20; ++seed) {
     TestNetwork network = make_network({.site_count = 14,
@@ -98,25 +124,24 @@ TEST(ConflictGraph, HasExactlyThePairsThatShareAPath) {
                                         .max_weight = 3},
                                        seed);
     network.topology.links[seed].weight += 2;  // In one direction only.
-    Planner planner;
-    RouteCache routes;
-    const ContextGraph& graph = routes.get_graph(make_plan_input(planner, network, 1));
-    std::vector<std::set<ContextId>> expected(graph.get_routed_count());
-    visit_paths(network, [&](const std::vector<Context>& path, double) {
-      for (const Context& first : path) {
-        for (const Context& second : path) {
-          if (first != second)
-            expected.at(graph.find_context(first)).insert(graph.find_context(second));
-        }
-      }
-    });
-    const ConflictGraph& conflicts = *routes.get_conflicts({});
-    for (ContextId id = 0; id < expected.size(); ++id) {
-      Pattern actual(conflicts[id].begin(), conflicts[id].end());
-      std::ranges::sort(actual);
-      ASSERT_EQ(actual, std::vector(expected[id].begin(), expected[id].end()));
-    }
+    expect_exact_conflicts(network);
   }
+}
+
+// With overloaded routers, a part of a route need not be a route.
+TEST(ConflictGraph, IsExactWithOverloadedRouters) {
+  for (uint32_t seed = 0; seed < 10; ++seed) {
+    TestNetwork network = make_network({.site_count = 14, .chord_count = 9, .max_weight = 3}, seed);
+    for (Link& link : network.topology.links)
+      link.is_source_overloaded = link.source % 5 == seed % 5;
+    expect_exact_conflicts(network);
+  }
+}
+
+TEST(ConflictGraph, IsExactWithMoreThan64TargetsAndNeighborsOnSeveralThreads) {
+  expect_exact_conflicts(
+      make_network({.site_count = 2, .plane_count = 2, .edge_router_count = 150}, 1));
+  expect_exact_conflicts(make_network({.site_count = 130, .chord_count = 110, .max_weight = 3}, 1));
 }
 
 // Applies each change to both solvers. Small integer coefficients make most vertices degenerate.
@@ -204,6 +229,20 @@ TEST(LinearProgram, MatchesClpAfterRandomChanges) {
   }
 }
 
+TEST(LinearProgram, StopsAtTheDeadlineAndCanContinue) {
+  constexpr size_t kSize = 200;  // The optimum needs one pivot for each variable.
+  LinearProgram program;
+  for (size_t column = 0; column < kSize; ++column) program.add_column({}, 1);
+  for (size_t row = 0; row < kSize; ++row) {
+    std::vector<double> coefficients(kSize);
+    coefficients[row] = 1;
+    program.add_row(coefficients, 2);
+  }
+  EXPECT_FALSE(program.solve([] { return true; }));
+  ASSERT_TRUE(program.solve());
+  EXPECT_NEAR(program.get_value(kSize - 1), 2, 1e-6);
+}
+
 TEST(LinearProgram, ReportsUnboundedAndInfeasiblePrograms) {
   LinearProgram program;
   program.add_column({}, 1);
@@ -240,6 +279,22 @@ class CompletePatternProgram {
   double maximize_min_coverage() {
     std::vector<double> costs(column_starts_.size() - 1);
     costs[0] = -1;
+    return minimize_cost(costs);
+  }
+
+  // In budgets.
+  double maximize_record_count() {
+    std::vector<double> costs(column_starts_.size() - 1);
+    for (size_t column = 1; column < costs.size(); ++column) {
+      for (size_t router = 0; router < router_count_; ++router) {
+        costs[column] -= coefficients_[column_starts_[column] + router];
+      }
+    }
+    return minimize_cost(costs);
+  }
+
+ private:
+  double minimize_cost(const std::vector<double>& costs) {
     program_.addColumns(costs.size(), nullptr, nullptr, costs.data(), column_starts_.data(),
                         rows_.data(), coefficients_.data());
     program_.primal();
@@ -247,7 +302,6 @@ class CompletePatternProgram {
     return -program_.objectiveValue();
   }
 
- private:
   struct ContextUse {
     uint64_t path_set = 0;
     double utilization = 0;
@@ -295,6 +349,51 @@ TEST(Planner, ReachesTheOptimumOverAllPatternsOnSmallRings) {
     const double optimum = CompletePatternProgram(network, kBudget).maximize_min_coverage();
     EXPECT_LE(plan.evaluation.min_coverage, optimum + 1e-5) << seed;
     EXPECT_GE(plan.evaluation.min_coverage, optimum - kSecondStageLoss - 1e-3) << seed;
+  }
+}
+
+TEST(Planner, UpperBoundIsAtLeastTheOptimumOverAllPatterns) {
+  for (uint32_t seed = 0; seed < 5; ++seed) {
+    SCOPED_TRACE(seed);
+    const double budget = 8'000 + 5'000 * seed;
+    const TestNetwork network = make_network({.site_count = 5}, seed);
+    Planner planner;
+    PlanInput input = make_plan_input(planner, network, budget);
+    input.demands = network.demands;
+    double flow_count = 0;
+    for (const Demand& demand : network.demands) flow_count += demand.flow_count;
+    const double min_coverage = CompletePatternProgram(network, budget).maximize_min_coverage();
+    const double total_coverage =
+        CompletePatternProgram(network, budget).maximize_record_count() * budget / flow_count;
+    for (int check_limit = 0; check_limit < 100'000; check_limit = 2 * check_limit + 1) {
+      int check_count = 0;
+      const CoverageBound bound = planner.compute_upper_bound(input, [&](double) -> DeadlineCheck {
+        return [&] { return ++check_count > check_limit; };
+      });
+      EXPECT_GE(bound.min_coverage, min_coverage - 1e-6);
+      EXPECT_GE(bound.total_coverage, total_coverage - 1e-6);
+    }
+    const CoverageBound bound = planner.compute_upper_bound(input);
+    // With greater budgets, disjointness is the limit, which the bounds ignore.
+    if (budget > 20'000) continue;
+    EXPECT_LT(bound.min_coverage, min_coverage + 0.03);
+    EXPECT_LT(bound.total_coverage, total_coverage + 0.01);
+  }
+}
+
+TEST(Planner, UpperBoundIsAtLeastEveryPlanAndNearTheBoundWithPathTagsOrBelow) {
+  for (uint32_t seed = 0; seed < 6; ++seed) {
+    SCOPED_TRACE(seed);
+    const TestNetwork network = make_network(seed % 2 == 0 ? kHierarchy : kMesh, seed);
+    Planner planner({.allow_overlap = seed % 3 == 0});
+    PlanInput input = make_plan_input(planner, network, kTightBudget);
+    input.demands = network.demands;
+    const CoverageBound bound = planner.compute_upper_bound(input);
+    EXPECT_GE(bound.min_coverage, planner.solve(input).evaluation.min_coverage - 1e-6);
+    const PlanEvaluation tagged = compute_coverage_bound(network, kTightBudget);
+    EXPECT_LE(bound.min_coverage, tagged.min_coverage + 0.02);
+    EXPECT_GE(bound.total_coverage, tagged.total_coverage - 1e-6);
+    EXPECT_LE(bound.total_coverage, tagged.total_coverage + 0.02);
   }
 }
 
