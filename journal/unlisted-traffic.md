@@ -33,6 +33,12 @@ Departures measured in the testbed, as the least and greatest of four epochs wit
 The limit is 10%. That would hide one unknown area among thirty, so there is a second rule: a router that sends most of its packets over
 links that are up in no state. Detours follow the IGP's links, so they never meet it.
 
+Wrong guess: I took 10% for more than any test diverts. Half of the simulation's seeds send 20% of the flows through a waypoint and let 20%
+re-enter, and its convergence check allowed no gap. The report is right there, so `is_feed_complete` lets checkers keep demanding a complete
+feed and every shortest path.
+
+At 1,000 routers and 40 states, the report took 4.8 s of CPU with the check and 4.3 s without it (one run each, on a loaded machine).
+
 The check cannot see a wrong path that consists of listed contexts.
 
 ## Ingress routers

@@ -17,6 +17,6 @@ carrier loss, or a restart of ospfd, retracts about a minute of right histories 
 A retraction has format version 2, which collectors of 0.5.0 also take for an incomplete history.
 
 **Still open.** Until the dead interval ends, the polled database equals that of a network without the fault, so the feed cannot know. A
-collector could take traffic on contexts outside the routes as evidence. That was rejected: a scrubber or a static route gives the same contexts, and every
-history of such a network would be incomplete. `min_coverage` does not depend on the list.
+collector now [takes traffic outside the routes as evidence](../unlisted-traffic.md), but only above the share that scrubbers and static routes cause.
+`min_coverage` does not depend on the list.
 `OspfTracking.NoHistoryIsCompleteBeforeItsRetraction` shows it as an expected failure.

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <map>
 #include <optional>
@@ -20,7 +21,9 @@ struct IgpTiming {
   int64_t dead_interval_us = 40 * kSecondUs;
 
   // The longest time from the start of a poll to the end of the next that can contain an event.
-  int64_t get_max_window_us() const { return 4 * poll_interval_us; }
+  int64_t get_max_window_us() const {
+    return 2 * poll_interval_us + std::min(2 * poll_interval_us, kSecondUs);
+  }
   // For FeedOptions. An event's time is the middle of its window.
   int64_t get_time_error_us() const { return convergence_us + get_max_window_us() / 2; }
 };

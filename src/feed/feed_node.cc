@@ -22,13 +22,15 @@ std::unique_ptr<FeedSource> make_source(const FeedNodeOptions& options,
     environment.options.area = options.area;
     return make_event_line_source(STDIN_FILENO, environment);
   }
-  const IgpTiming timing{
-      options.poll_seconds ? convert_to_us(*options.poll_seconds) : IgpTiming{}.poll_interval_us,
-      convert_to_us(options.convergence_seconds), convert_to_us(options.dead_interval_seconds)};
-  environment.options.time_error_us = timing.get_time_error_us();
   return make_frr_source(
-      is_isis ? FrrOptions{Igp::kIsis, timing, options.isis_socket_path, options.isis_routers_path}
-              : FrrOptions{Igp::kOspf, timing, options.ospf_socket_path, options.ospf_routers_path},
+      {.igp = is_isis ? Igp::kIsis : Igp::kOspf,
+       .timing = {options.poll_seconds ? convert_to_us(*options.poll_seconds)
+                                       : IgpTiming{}.poll_interval_us,
+                  convert_to_us(options.convergence_seconds),
+                  convert_to_us(options.dead_interval_seconds)},
+       .socket_path = is_isis ? options.isis_socket_path : options.ospf_socket_path,
+       .routers_path = is_isis ? options.isis_routers_path : options.ospf_routers_path,
+       .limits_daemon_load = !options.poll_seconds},
       environment);
 }
 

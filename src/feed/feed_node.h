@@ -12,7 +12,7 @@ struct FeedNodeOptions {
   std::string ospf_socket_path = "/run/frr/ospfd.vty";
   std::string isis_routers_path;
   std::string isis_socket_path = "/run/frr/isisd.vty";
-  std::optional<double> poll_seconds;  // By default it depends on the router count.
+  std::optional<double> poll_seconds;  // By default it depends on the size of the database.
   double convergence_seconds = convert_to_seconds(IgpTiming{}.convergence_us);
   double dead_interval_seconds = convert_to_seconds(IgpTiming{}.dead_interval_us);
   // Of the events on standard input.

@@ -18,6 +18,10 @@ class FrrReader {
 
   // Throws Error, after which the reader must be replaced.
   virtual LinkStateDatabase read_database(const CommandRunner& run_command) = 0;
+
+  // The daemon's estimated CPU time for listing its LSAs in the latest read. See
+  // journal/topology-feed.md for the constants.
+  virtual int64_t get_listing_cost_us() const = 0;
 };
 
 std::unique_ptr<FrrReader> make_ospf_reader();

@@ -40,6 +40,12 @@ void IgpTracker::set_nodes(Topology initial_topology, IgpRouterMap routers,
   }
 }
 
+void IgpTracker::set_poll_interval(int64_t interval_us) {
+  timing_.poll_interval_us = interval_us;
+  for (auto& [id, area] : areas_) area.feed.invalidate_state();
+  areas_.clear();
+}
+
 void IgpTracker::add_snapshot(int64_t request_us, int64_t now_us, LinkStateDatabase database) {
   for (const auto& [id, area_database] : database) {
     if (areas_.contains(id) || !has_own_adjacency(area_database, find_adjacencies(area_database))) {
@@ -48,6 +54,7 @@ void IgpTracker::add_snapshot(int64_t request_us, int64_t now_us, LinkStateDatab
     log_info("following {} area {}", get_igp_name(igp_), id);
     FeedOptions options = options_;
     options.area = id;
+    options.time_error_us = timing_.get_time_error_us();
     // The area may have been followed before, with higher event counts.
     options.incarnation = std::max(options.incarnation, static_cast<uint64_t>(now_us));
     areas_.try_emplace(id, *this, options);

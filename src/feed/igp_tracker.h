@@ -9,13 +9,17 @@ namespace flowstitch::feed {
 // Runs a feed for each area in which the polled router has an adjacency.
 class IgpTracker : public StateMachine {
  public:
-  // `transport` must outlive the tracker.
+  // `transport` must outlive the tracker. `timing` replaces options.time_error_us.
   IgpTracker(Igp igp, const IgpTiming& timing, const FeedOptions& options,
              Topology initial_topology, IgpRouterMap routers, Transport& transport,
              HistoryHandler handle_history);
 
   // Adopts a new revision from the next snapshot on.
   void set_nodes(Topology initial_topology, IgpRouterMap routers, uint16_t controller_count);
+
+  const IgpTiming& get_timing() const { return timing_; }
+  // The time error of events grows with it, so every area's history starts again.
+  void set_poll_interval(int64_t interval_us);
 
   // `database` was read in [request_us, now_us].
   void add_snapshot(int64_t request_us, int64_t now_us, LinkStateDatabase database);
@@ -35,7 +39,7 @@ class IgpTracker : public StateMachine {
   };
 
   const Igp igp_;
-  const IgpTiming timing_;
+  IgpTiming timing_;
   FeedOptions options_;
   Topology initial_topology_;
   IgpRouterMap routers_;

@@ -142,6 +142,11 @@ class IsisReader : public FrrReader {
     return join_fragments();
   }
 
+  // isisd searches its list of hostnames for each line.
+  int64_t get_listing_cost_us() const override {
+    return static_cast<int64_t>(fragments_.size() * (2000 + 9 * systems_.size() / 2) / 1000);
+  }
+
  private:
   // The level, the system id, and the pseudonode and fragment numbers.
   using FragmentKey = std::tuple<int, IgpId, uint32_t, uint32_t>;

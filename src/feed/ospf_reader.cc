@@ -137,6 +137,7 @@ class OspfReader : public FrrReader {
   LinkStateDatabase read_database(const CommandRunner& run_command) override {
     const json status = parse_json_input(run_command("show ip ospf json"));
     const std::string fingerprint = make_fingerprint(status);
+    listed_line_count_ = 0;
     if (fingerprint.empty()) {
       database_.clear();
       for (const bool is_network : {false, true}) fetch_lsas(run_command, is_network, "");
@@ -151,6 +152,8 @@ class OspfReader : public FrrReader {
     return database_;
   }
 
+  int64_t get_listing_cost_us() const override { return listed_line_count_ * 6 / 5; }
+
  private:
   // In a totally stubby area, each border router originates one summary LSA.
   bool has_default_route_only(const json& status, AreaId id) const {
@@ -162,7 +165,9 @@ class OspfReader : public FrrReader {
   }
 
   void fetch_changed_lsas(const CommandRunner& run_command) {
-    LsaHeaders headers = parse_lsa_headers(run_command("show ip ospf database"));
+    const std::string listing = run_command("show ip ospf database");
+    listed_line_count_ = std::ranges::count(listing, '\n');
+    LsaHeaders headers = parse_lsa_headers(listing);
     std::set<std::pair<bool, IgpId>> changed_ids;
     for (const auto& [key, header] : headers) {
       const auto known = headers_.find(key);
@@ -196,6 +201,7 @@ class OspfReader : public FrrReader {
   }
 
   std::string fingerprint_;
+  int64_t listed_line_count_ = 0;
   LsaHeaders headers_;
   LinkStateDatabase database_;
 };

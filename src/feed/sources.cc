@@ -18,6 +18,8 @@ namespace flowstitch::feed {
 namespace {
 
 constexpr size_t kMaxBytesPerTick = size_t{1} << 20;
+constexpr int64_t kIntervalPerListingCost = 125;  // 0.8% of a core.
+constexpr int64_t kMaxPollIntervalUs = 5 * kSecondUs;
 
 // Appends available bytes to `buffer`. Returns false at the end of the stream and after an error.
 bool read_available_bytes(int descriptor, std::string& buffer) {
@@ -95,13 +97,13 @@ class FrrSource : public FeedSource {
     } else if (poll_.valid()) {
       // The next tick takes the result, so that its time is later than every reply.
       is_poll_finished_ = poll_.wait_for(std::chrono::seconds(0)) == std::future_status::ready;
-    } else if (has_elapsed(now_us, request_us_, options_.timing.poll_interval_us)) {
+    } else if (has_elapsed(now_us, request_us_, interval_us_)) {
       request_us_ = now_us;
       poll_ = std::async(std::launch::async, &FrrSource::read_database, this);
     }
     // Without heartbeats, the controllers follow another feed, or keep the last state.
     if (error_text_.empty() &&
-        !has_elapsed(now_us, request_us_, options_.timing.get_max_window_us())) {
+        !has_elapsed(now_us, request_us_, tracker_.get_timing().get_max_window_us())) {
       tracker_.handle_tick(now_us);
     }
   }
@@ -126,9 +128,20 @@ class FrrSource : public FeedSource {
     });
   }
 
+  void choose_interval() {
+    const int64_t step_us = options_.timing.poll_interval_us;
+    const int64_t wait_us = reader_->get_listing_cost_us() * kIntervalPerListingCost;
+    interval_us_ = std::min((wait_us / step_us + 1) * step_us, kMaxPollIntervalUs);
+    if (interval_us_ <= tracker_.get_timing().poll_interval_us) return;
+    log_info("polls may be {} s apart, to spare the daemon", convert_to_seconds(interval_us_));
+    tracker_.set_poll_interval(interval_us_);
+  }
+
   void finish_poll(int64_t now_us) {
     try {
-      tracker_.add_snapshot(request_us_, now_us, poll_.get());
+      LinkStateDatabase database = poll_.get();
+      if (options_.limits_daemon_load) choose_interval();
+      tracker_.add_snapshot(request_us_, now_us, std::move(database));
       error_text_.clear();
     } catch (const Error& error) {
       if (std::exchange(error_text_, error.what()) != error.what()) {
@@ -146,6 +159,7 @@ class FrrSource : public FeedSource {
   std::unique_ptr<FrrReader> reader_;
   std::stop_source stop_;
   int64_t request_us_ = 0;
+  int64_t interval_us_ = options_.timing.poll_interval_us;  // Until the next poll.
   bool is_poll_finished_ = false;
   std::string error_text_;  // Logged once while it repeats.
   uint64_t failure_count_ = 0;

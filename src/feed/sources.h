@@ -28,6 +28,7 @@ struct FrrOptions {
   IgpTiming timing;
   std::string socket_path;
   std::string routers_path;
+  bool limits_daemon_load = true;  // Lengthens the poll interval for a large database.
 };
 
 // Reads JSON Lines from `descriptor`, which stays open.

@@ -17,6 +17,22 @@ constexpr size_t kEventCount = 50;
 double get_cpu_ms() { return 1e3 * static_cast<double>(std::clock()) / CLOCKS_PER_SEC; }
 double get_heap_mb() { return static_cast<double>(mallinfo2().uordblks) / 1e6; }
 
+// The links of a site are an area, in which its core routers are the border routers.
+Topology divide_into_areas(Topology topology) {
+  const auto get_site = [&](RouterId router) {
+    return static_cast<AreaId>(std::stoul(topology.router_names[router].substr(sizeof "site" - 1)));
+  };
+  const auto is_core = [&](RouterId router) {
+    return topology.router_names[router].find("core") != std::string::npos;
+  };
+  for (Link& link : topology.links) {
+    const bool is_backbone = is_core(link.source) && is_core(link.target);
+    link.areas = {{is_backbone ? kBackboneArea : 1 + get_site(link.source), link.weight,
+                   is_core(link.source), false, is_core(link.source) && !is_backbone}};
+  }
+  return topology;
+}
+
 void measure_routing(std::string_view name, Topology topology, RandomSequence& random) {
   const double start_ms = get_cpu_ms();
   const double start_mb = get_heap_mb();
@@ -27,8 +43,10 @@ void measure_routing(std::string_view name, Topology topology, RandomSequence& r
   size_t changed_count = 0;
   for (size_t event = 0; event < kEventCount; ++event) {
     const Link link = topology.links[random.draw_index(topology.links.size())];
-    topology.set_link({link.source, link.target, link.weight, !link.is_up});
-    topology.set_link({link.target, link.source, link.weight, !link.is_up});
+    for (Link direction : {link, *topology.find_link(link.target, link.source)}) {
+      direction.is_up = !link.is_up;
+      topology.set_link(direction);
+    }
     states.push_back(Routing(topology, states.back()));
     changed_count += states.back().find_changed_targets(states[event], {}).size();
   }
@@ -42,6 +60,7 @@ void measure_routing(std::string_view name, Topology topology, RandomSequence& r
 }  // namespace flowstitch::testbed
 
 int main(int argc, char** argv) {
+  using flowstitch::Topology;
   using namespace flowstitch::testbed;
   const size_t router_count = argc > 1 ? std::stoul(argv[1]) : 4000;
   RandomSequence random(argc > 2 ? std::stoul(argv[2]) : 1);
@@ -51,4 +70,7 @@ int main(int argc, char** argv) {
                                      {"dense", TopologyFamily::kDense}}) {
     measure_routing(name, generate_network(family, router_count, random).topology, random);
   }
+  const Topology sites =
+      generate_network(TopologyFamily::kHierarchy, router_count, random).topology;
+  measure_routing("areas", divide_into_areas(sites), random);
 }
