@@ -8,7 +8,7 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 from cluster_support import PROGRAM
-from live_network import FRR_DIRECTORY, LiveNetwork, poll_until
+from live_network import LiveNetwork
 
 EPOCH_SECONDS = 2
 
@@ -71,7 +71,7 @@ class IgpNetwork(LiveNetwork):
             self.run_ip("management", f"link add {name}-{router} up master {name} type veth {peer}")
 
     def format_config(self, router, process_lines):
-        lines = []
+        lines = list(process_lines)  # First, because isisd refuses wide metrics without them.
         for segment in self.segments:
             if router not in segment.routers:
                 continue
@@ -88,25 +88,12 @@ class IgpNetwork(LiveNetwork):
                 len(segment.routers) == 2
             )
             lines += [f"{prefix} {option}" for option in options]
-        return "\n".join([*lines, *process_lines, ""])
+        return "\n".join([*lines, ""])
 
-    def start_daemons(self, router, config):
+    def start_router(self, router, process_lines):
         directory = self.frr_directory / router
-        directory.mkdir()
-        directory.chmod(0o777)
-        for daemon, text in [("zebra", ""), (f"{self.igp}d", config)]:
-            (directory / f"{daemon}.conf").write_text(text)
-            self.daemons[router] = self.start_process(
-                router,
-                f"{daemon}-{router}",
-                FRR_DIRECTORY / daemon,
-                f"--config_file={directory}/{daemon}.conf",
-                f"--pid_file={directory}/{daemon}.pid",
-                f"--socket={directory}/zserv.api",
-                f"--vty_socket={directory}",
-                "--vty_port=0",
-            )
-            poll_until((directory / f"{daemon}.vty").exists)
+        config = self.format_config(router, process_lines)
+        self.daemons[router] = self.start_daemons(router, directory, f"{self.igp}d", config)
 
     def run_vtysh(self, router, *commands):
         options = [f"--vty_socket={self.frr_directory / router}", f"--daemon={self.igp}d"]
@@ -189,6 +176,6 @@ def start_igp_network(directory, igp, segments, list_process_lines):
         network = IgpNetwork(cleanup, directory, igp, segments)
         network.create_routers()
         for router in network.routers:
-            network.start_daemons(router, network.format_config(router, list_process_lines(router)))
+            network.start_router(router, list_process_lines(router))
         network.start_servers()
         yield network

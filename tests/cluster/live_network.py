@@ -105,12 +105,17 @@ class LiveNetwork:
             self.run_command(host, "sh", "-c", f"echo 1 >/sys/class/net/{interface}/threaded")
 
     def start_frr(self, router: str, directory: Path) -> None:
-        """The frr user must be able to reach `directory`, which gets the daemons' sockets."""
+        self.start_daemons(router, directory, "ospfd", format_ospf_config(router))
+
+    def start_daemons(
+        self, router: str, directory: Path, igp_daemon: str, igp_config: str
+    ) -> subprocess.Popen[bytes]:
+        """Returns the IGP's daemon. The frr user must reach `directory`, which gets the sockets."""
         directory.mkdir()
         directory.chmod(0o777)
-        for daemon, config in [("zebra", ""), ("ospfd", format_ospf_config(router))]:
+        for daemon, config in [("zebra", ""), (igp_daemon, igp_config)]:
             (directory / f"{daemon}.conf").write_text(config)
-            self.start_process(
+            process = self.start_process(
                 router,
                 f"{daemon}-{router}",
                 FRR_DIRECTORY / daemon,
@@ -121,6 +126,7 @@ class LiveNetwork:
                 "--vty_port=0",
             )
             poll_until((directory / f"{daemon}.vty").exists)
+        return process
 
     def wait_for_route(self, routers: list[str]) -> None:
         """Wait until `routers` is the path from the client to the server, and back."""

@@ -1,6 +1,5 @@
 """Compares the paths of reports with the kernels' routes, on FRR routers with several feeds."""
 
-import re
 import time
 
 from cluster_support import wait_until
@@ -133,7 +132,8 @@ def test_isis_levels(tmp_path):
             network.run_ip("c", f"address add 10.254.0.{number}/32 dev lo")
         feeds = {router: network.start_feed(router) for router in "ab"}
         wait_for_equal_paths(network, ["aefb", "eacg", "gcb", "cd"], is_routed_by_frr)
-        assert re.search(r"\.00-01 ", network.run_vtysh("a", "show isis database"))
+        database = network.run_vtysh("a", "show isis database detail")
+        assert ".00-01 " in database and "(Metric: 300000)" in database
         assert_no_gap_after_kill(network, feeds["b"])
 
         event_count = wait_until(lambda: read_planned_event_count(network), TIMEOUT_SECONDS, 0.5)
