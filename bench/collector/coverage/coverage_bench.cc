@@ -140,6 +140,32 @@ void time_path_listings(const EpochReport& report) {
   });
 }
 
+// The first report lacks the routing history and the manifest of one edge router.
+void time_revisions(const BenchmarkEpoch& epoch, const CoverageConfig& config,
+                    const EpochReport& complete, const EpochHistoryPointer& history) {
+  const auto first_routes = std::make_shared<EpochHistory>();
+  first_routes->states = {history->states.front()};
+  first_routes->periods = {{0, INT64_MAX, 0}};
+  EpochSnapshot early = epoch.snapshot;
+  std::erase_if(early.objects, [&](const StoredObject& object) {
+    return object.id.kind == ObjectKind::kManifest &&
+           object.id.source == complete.get_edge_routers().back();
+  });
+  std::unique_ptr<EpochReport> report;
+  const auto time_revision = [&](std::string_view name, const EpochSnapshot& snapshot,
+                                 const EpochHistoryPointer& routes) {
+    print_duration(name, [&] {
+      report = std::make_unique<EpochReport>(config, snapshot, routes, nullptr, report.get());
+    });
+  };
+  time_revision("a first report on known routes", early, first_routes);
+  time_revision("its revision for a late manifest", epoch.snapshot, first_routes);
+  time_revision("its revision for the history", epoch.snapshot, history);
+  if (report->get_summary().SerializeAsString() != complete.get_summary().SerializeAsString()) {
+    throw Error("the revised report differs from one that was computed at once");
+  }
+}
+
 void run_benchmark(const std::string& directory, bool times_listings) {
   const BenchmarkEpoch epoch(directory);
   const CoverageConfig config{.timing = epoch.inputs.timing,
@@ -161,7 +187,9 @@ void run_benchmark(const std::string& directory, bool times_listings) {
       "min_listed_coverage {:.6f}, expected_coverage {:.6f}, unlisted_path_coverage {:.6f}\n",
       summary.min_listed_coverage(), summary.expected_coverage(), summary.unlisted_path_coverage());
   check_paths(epoch.inputs, *report);
-  if (times_listings) time_path_listings(*report);
+  if (!times_listings) return;
+  time_revisions(epoch, config, *report, history);
+  time_path_listings(*report);
 }
 
 }  // namespace

@@ -214,7 +214,7 @@ Json describe_path(const Deployment& deployment, const EpochReport& report,
                    const RoutedPath& path) {
   const EpochRecordings& recordings = report.get_recordings();
   const ContextIndex& index = report.get_paths().get_index();
-  const auto [coverage, worst_time] = PathEvaluator(index).evaluate_path(path);
+  const auto [coverage, worst_time, segment_count] = PathEvaluator(index).evaluate_path(path);
   LossFinder loss_finder(index);
   Json result = {{"routers", Json::array()},
                  {"coverage", coverage},

@@ -177,6 +177,7 @@ void ContextIndex::add_tiles(RouterId router) {
     const Tile* storage = indexed.tiles.data();
     IndexedContext& context = indexed.contexts[index];
     context.tiles = {storage + tiles, storage + (held_tiles == tiles ? end_tiles : held_tiles)};
+    context.segment_count = recording.recordings[index].segments.size();
     context.held_tiles = {storage + held_tiles, storage + end_tiles};
     context.terms = {indexed.terms.data() + terms, indexed.terms.data() + end_terms};
   }

@@ -32,6 +32,7 @@ struct alignas(64) IndexedContext {
   // The sum of the tiles: the mass that is held at all times, and the rest.
   Mass constant_mass = 0;
   std::span<const MassTerm> terms;
+  uint32_t segment_count = 0;  // Of its recording, which unlike `tiles` depends on no other router.
 };
 
 // The coverage of a path can fall only when a holding ends or the path becomes routed, so only
@@ -59,6 +60,7 @@ class ContextIndex {
   void prefetch_context(const Context& context) const { contexts_.prefetch(context.pack()); }
 
   size_t get_time_count() const { return critical_times_us_.size(); }
+  int64_t get_time_us(uint32_t time) const { return critical_times_us_[time]; }
   // The critical times within [begin_us, end_us).
   TimeRange find_times(int64_t begin_us, int64_t end_us) const;
   // Sets `ranges` to the critical times within each of `intervals`.

@@ -16,6 +16,8 @@ namespace flowstitch::collector {
 struct ContextKey {
   uint32_t hops = 0;             // A result of pack_hops.
   uint32_t recording_index = 0;  // Into RouterRecording::recordings.
+
+  bool operator==(const ContextKey&) const = default;
 };
 
 struct RouterRecording {
@@ -51,8 +53,8 @@ struct EpochRecordings {
 struct PathLimits {
   std::optional<size_t> max_suffix_count;  // With more, classify_paths bounds the paths.
   std::optional<size_t> max_exact_class_count;
-  // If the lossy paths have more tiles, the causes are found for a sample of those paths.
-  std::optional<size_t> max_explained_tile_count;
+  // If the lossy paths have more hash segments, the causes are found for a sample of those paths.
+  std::optional<size_t> max_explained_segment_count;
 };
 
 struct CoverageConfig {

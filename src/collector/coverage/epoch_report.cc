@@ -141,17 +141,20 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
                          const EpochHistoryPointer& history, const ExternalEvidence* evidence,
                          const EpochReport* previous) {
   const bool keeps_analysis =
-      previous != nullptr && previous->has_same_manifests(snapshot) &&
+      previous != nullptr && previous->analysis_->describes_snapshot(snapshot) &&
       (evidence == nullptr || evidence->matches_summary(previous->summary_));
   analysis_ = keeps_analysis ? previous->analysis_
                              : std::make_shared<ManifestAnalysis>(config, snapshot, evidence);
   const EpochRecordings& recordings = analysis_->recordings;
   EpochRoutes routes(config.timing, snapshot.epoch, history, list_active_flags(recordings),
                      list_edge_flags(config, snapshot.epoch));
-  paths_ = keeps_analysis && routes.has_same_paths(previous->paths_->get_routes())
+  const bool has_same_paths =
+      previous != nullptr && routes.has_same_paths(previous->paths_->get_routes());
+  paths_ = keeps_analysis && has_same_paths
                ? previous->paths_
                : std::make_shared<ListedPaths>(config, snapshot.epoch, recordings,
-                                               std::move(routes), analysis_->pair_weights);
+                                               std::move(routes), analysis_->pair_weights,
+                                               has_same_paths ? previous->paths_.get() : nullptr);
 
   summary_.set_format_version(kCoverageSummaryFormatVersion);
   summary_.set_epoch(snapshot.epoch);

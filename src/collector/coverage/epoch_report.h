@@ -30,8 +30,8 @@ class EpochReport {
               const EpochReport* previous = nullptr);
 
   // Otherwise a report of `snapshot` can take nothing from this one.
-  bool has_same_manifests(const EpochSnapshot& snapshot) const {
-    return analysis_->describes_snapshot(snapshot);
+  bool has_reusable_parts(const EpochSnapshot& snapshot) const {
+    return paths_->keeps_path_results() || analysis_->describes_snapshot(snapshot);
   }
 
   // It has no merged_byte_count, which SummaryService adds.

@@ -20,10 +20,11 @@ using PairWeights = std::vector<std::vector<IngressWeight>>;
 struct PathTotals {
   double path_count = 0;
   double full_path_count = 0;
+  double evaluated_path_count = 0;  // One by one, and not taken from the previous revision.
   double weight_sum = 0;
   // These sums add the mean over each pair's paths times the pair's weight.
   double coverage_sum = 0;
-  // By gap index. They are estimates beyond PathLimits::max_explained_tile_count.
+  // By gap index. They are estimates beyond PathLimits::max_explained_segment_count.
   std::vector<double> loss_sums;
   std::vector<double> lossy_path_counts;
 
@@ -33,13 +34,16 @@ struct PathTotals {
 // Immutable and thread-safe.
 class ListedPaths {
  public:
-  // `recordings` must outlive this object.
+  // `recordings` must outlive this object. `previous` may be null; otherwise it has the same paths,
+  // and supplies the kept results of those on which no router's recordings differ.
   ListedPaths(const CoverageConfig& config, Epoch epoch, const EpochRecordings& recordings,
-              EpochRoutes routes, const PairWeights& weights);
+              EpochRoutes routes, const PairWeights& weights, const ListedPaths* previous);
 
   const EpochRoutes& get_routes() const { return routes_; }
   const ContextIndex& get_index() const { return index_; }
   const PathTotals& get_totals() const { return totals_; }
+  // True while a manifest is missing.
+  bool keeps_path_results() const { return !path_results_.empty(); }
   size_t get_thread_count() const { return thread_count_; }
 
   // The least coverage of the paths between two edge routers; empty if there is none.
@@ -67,6 +71,8 @@ class ListedPaths {
   std::vector<std::vector<double>> pair_coverages_;
   std::vector<double> egress_coverages_;  // 1 for the other routers.
   PathTotals totals_;
+  // By egress, in the order of the enumeration. Empty for an egress with too many paths.
+  std::vector<std::vector<PathCoverage>> path_results_;
 };
 
 }  // namespace flowstitch::collector

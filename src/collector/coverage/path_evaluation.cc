@@ -79,7 +79,7 @@ void SuffixStack::push_hop(size_t kept_count, const IndexedContext* added, bool 
   term_count_ = shorter.term_count;
   Suffix& suffix = suffixes_[hop_count_] = shorter;
   if (added == nullptr) return;
-  suffix.tile_count += added->tiles.size();
+  suffix.segment_count += added->segment_count;
   if (added->held_tiles.empty()) return;
   suffix.constant_mass += added->constant_mass;
   for (const MassTerm& term : added->terms) add_term(term);
@@ -233,7 +233,7 @@ PathCoverage SuffixStack::find_worst_time_among(const auto& changed_times) const
       check_time(*time);
     }
   }
-  return {convert_to_coverage(worst_mass), worst_time};
+  return {convert_to_coverage(worst_mass), worst_time, suffixes_[hop_count_].segment_count};
 }
 
 PathCoverage PathEvaluator::evaluate_path(const RoutedPath& path) {

@@ -9,7 +9,8 @@ namespace flowstitch::collector {
 
 struct PathCoverage {
   double coverage = 0;
-  uint32_t worst_time = 0;  // The first critical time with that coverage.
+  uint32_t worst_time = 0;     // The first critical time with that coverage.
+  uint32_t segment_count = 0;  // Of all its contexts.
 };
 
 // Adds up the masses of a path's contexts from the egress backwards, and subtracts those of their
@@ -26,15 +27,12 @@ class SuffixStack {
   // mean over all hashes at the worst instant within `intervals`.
   PathCoverage evaluate_hops(std::span<const TimeInterval> intervals);
 
-  // Of all hops.
-  size_t get_tile_count() const { return suffixes_[hop_count_].tile_count; }
-
  private:
   // The sums of a path's last hops.
   struct Suffix {
     uint32_t owner_count = 0;
     uint32_t term_count = 0;
-    uint32_t tile_count = 0;
+    uint32_t segment_count = 0;
     Mass constant_mass = 0;
   };
 

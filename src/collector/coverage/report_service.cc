@@ -181,7 +181,7 @@ EpochReportPointer ReportService::publish_report(EpochSnapshotPointer snapshot) 
 
 EpochReportPointer ReportService::compute_report(const EpochSnapshotPointer& snapshot,
                                                  EpochReportPointer previous) {
-  if (previous && !previous->has_same_manifests(*snapshot)) previous.reset();  // Frees its memory.
+  if (previous && !previous->has_reusable_parts(*snapshot)) previous.reset();  // Frees its memory.
   const EpochSnapshotPointer inputs = add_earlier_history(store_, snapshot);
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
   auto report = std::make_shared<EpochReport>(

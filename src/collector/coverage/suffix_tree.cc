@@ -21,9 +21,7 @@ bool SuffixTree::build_tree(PathEnumerator& paths, size_t max_suffix_count) {
   max_suffix_count_ = max_suffix_count;
   suffixes_.clear();
   add_suffixes(paths, {.router = paths.get_egress(), .states = &paths.get_all_states()});
-  if (suffixes_.size() > max_suffix_count_) return false;
-  find_contexts();
-  return true;
+  return suffixes_.size() <= max_suffix_count_;
 }
 
 RoutedPath SuffixTree::get_path(uint32_t suffix_index) {
@@ -50,15 +48,28 @@ void SuffixTree::add_suffixes(PathEnumerator& paths, const Suffix& suffix) {
       });
 }
 
+void SuffixTree::mark_suffixes(const std::vector<bool>& is_changed) {
+  for (Suffix& suffix : suffixes_) {
+    suffix.is_needed = suffix.is_changed =
+        is_changed[suffix.router] || suffixes_[suffix.parent_index].is_changed;
+  }
+  for (auto suffix = suffixes_.rbegin(); suffix != suffixes_.rend(); ++suffix) {
+    if (suffix->is_needed) suffixes_[suffix->parent_index].is_needed = true;
+  }
+}
+
 void SuffixTree::find_contexts() {
   const auto get_next_context = [&](const Suffix& suffix) {
     return Context{suffix.router, suffix.next, suffixes_[suffix.parent_index].next};
   };
   for (size_t index = 0; index < suffixes_.size(); ++index) {
     const Suffix& later = suffixes_[std::min(index + 2 * kPrefetchDistance, suffixes_.size() - 1)];
-    index_.prefetch_context(get_next_context(later));
-    index_.prefetch_context({kNoRouter, later.router, later.next});
+    if (later.is_needed) {
+      index_.prefetch_context(get_next_context(later));
+      index_.prefetch_context({kNoRouter, later.router, later.next});
+    }
     Suffix& suffix = suffixes_[index];
+    if (!suffix.is_needed) continue;
     suffix.next_context = index_.find_context(get_next_context(suffix));
     suffix.ingress_context = index_.find_context({kNoRouter, suffix.router, suffix.next});
   }

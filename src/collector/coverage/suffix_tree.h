@@ -9,7 +9,6 @@ namespace flowstitch::collector {
 struct EvaluatedPath {
   uint32_t suffix_index = 0;  // For SuffixTree::get_path.
   RouterId ingress = 0;
-  uint32_t tile_count = 0;  // Of all its contexts.
   PathCoverage result;
 };
 
@@ -22,17 +21,25 @@ class SuffixTree {
   // For the selected egress of `paths`. Returns false if it has more than `max_suffix_count`.
   bool build_tree(PathEnumerator& paths, size_t max_suffix_count);
 
-  // Calls `visit_path(const EvaluatedPath&)` for each path.
-  template <typename Visitor>
-  void evaluate_paths(const Visitor& visit_path) {
+  // Calls `visit_path(const EvaluatedPath&)` for each path. It evaluates those that contain a
+  // router with `is_changed`, and calls `get_former_result(path_index)` for the others.
+  void evaluate_paths(const std::vector<bool>& is_changed, const auto& get_former_result,
+                      const auto& visit_path) {
+    mark_suffixes(is_changed);
+    find_contexts();
+    size_t path_index = 0;
     for (uint32_t index = 0; index < suffixes_.size(); ++index) {
       prefetch_suffixes_after(index);
       const Suffix& suffix = suffixes_[index];
-      if (index > 0) stack_.push_hop(suffix.hop_count - 2, suffix.next_context, false);
+      if (suffix.is_needed && index > 0) {
+        stack_.push_hop(suffix.hop_count - 2, suffix.next_context, false);
+      }
       if (!suffix.is_path) continue;
-      stack_.push_hop(suffix.hop_count - 1, suffix.ingress_context, true);
-      visit_path(EvaluatedPath{index, suffix.router, static_cast<uint32_t>(stack_.get_tile_count()),
-                               stack_.evaluate_hops(suffix.states->intervals)});
+      if (suffix.is_changed) stack_.push_hop(suffix.hop_count - 1, suffix.ingress_context, true);
+      visit_path(EvaluatedPath{index, suffix.router,
+                               suffix.is_changed ? stack_.evaluate_hops(suffix.states->intervals)
+                                                 : get_former_result(path_index)});
+      ++path_index;
     }
   }
 
@@ -45,6 +52,8 @@ class SuffixTree {
     RouterId next = kNoRouter;
     uint16_t hop_count = 1;
     bool is_path = false;       // `router` is an edge router.
+    bool is_changed = false;    // It contains a changed router.
+    bool is_needed = false;     // It, or a longer suffix that ends with it, is changed.
     uint32_t parent_index = 0;  // The suffix from `next` on.
     const StateGroup* states = nullptr;
     const IndexedContext* next_context = nullptr;     // Of `next`, for packets from `router`.
@@ -52,6 +61,7 @@ class SuffixTree {
   };
 
   void add_suffixes(PathEnumerator& paths, const Suffix& suffix);
+  void mark_suffixes(const std::vector<bool>& is_changed);
   void find_contexts();
   void prefetch_suffixes_after(size_t index) const;
 

@@ -102,7 +102,7 @@ pb::CoverageSummary summarize_overflowing_ring(const PathLimits& limits, size_t 
 
 TEST(SampledCausesTest, KeepTheBoundsAndEstimateEachGap) {
   const pb::CoverageSummary exact = summarize_overflowing_ring({}, 1);
-  const PathLimits limits{.max_explained_tile_count = 60};  // Half of the paths.
+  const PathLimits limits{.max_explained_segment_count = 60};  // Half of the paths.
   const pb::CoverageSummary sampled = summarize_overflowing_ring(limits, 1);
   EXPECT_EQ(sampled.SerializeAsString(), summarize_overflowing_ring(limits, 3).SerializeAsString());
   EXPECT_EQ(sampled.min_listed_coverage(), exact.min_listed_coverage());

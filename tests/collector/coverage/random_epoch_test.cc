@@ -157,6 +157,25 @@ class RandomEpoch {
     }
   }
 
+  // Adds the paths that the revision after a late manifest has evaluated, and all of its paths.
+  void check_late_manifest(double& evaluated_count, double& path_count) {
+    EpochInputs early_inputs = inputs_;
+    early_inputs.manifests.erase(draw_below(kRouterCount));
+    const EpochSnapshot early_snapshot = early_inputs.make_snapshot();
+    const EpochSnapshot snapshot = inputs_.make_snapshot();
+    HistoryBuilder builder(inputs_.timing, topology_, is_edge_);
+    const EpochHistoryPointer history = builder.build_history(snapshot);
+    const CoverageConfig config{.timing = inputs_.timing,
+                                .router_count = kRouterCount,
+                                .path_limits = {.max_explained_segment_count = 50}};
+    const EpochReport early(config, early_snapshot, history);
+    const EpochReport revised(config, snapshot, history, nullptr, &early);
+    EXPECT_EQ(revised.get_summary().SerializeAsString(),
+              EpochReport(config, snapshot, history).get_summary().SerializeAsString());
+    evaluated_count += revised.get_paths().get_totals().evaluated_path_count;
+    path_count += revised.get_paths().get_totals().path_count;
+  }
+
   void check_selections() {
     const auto report = compute_report();
     const std::vector<RouterId>& edges = report->get_edge_routers();
@@ -303,6 +322,16 @@ TEST(RandomEpochTest, ClassesOfPathsGiveValidBounds) {
     SCOPED_TRACE(seed);
     RandomEpoch(seed, seed % 6).check_classes();
   }
+}
+
+TEST(RandomEpochTest, ALateManifestRepeatsOnlyItsRoutersPaths) {
+  double evaluated_count = 0;
+  double path_count = 0;
+  for (uint32_t seed = 0; seed < 300 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomEpoch(seed, seed % 6).check_late_manifest(evaluated_count, path_count);
+  }
+  EXPECT_LT(evaluated_count, path_count / 2);  // A path has about two of the six routers.
 }
 
 TEST(RandomEpochTest, SelectsTheSamePathsAsAFilter) {
