@@ -26,14 +26,16 @@ The interface gives next hops and a topological order, and no distances.
 | 4,000 | rings | 2,108 ms | 85 MB | 73 ms | 8.2 MB |
 | 4,000 | dense | 3,049 ms | 128 MB | 71 ms | 6.0 MB |
 | 2,000 | hierarchy | 460 ms | 42 MB | 26 ms | 2.7 MB |
-| 2,000 | hierarchy, with an area per site | 145 ms | 44 MB | 156 ms | 5.5 MB |
+| 2,000 | hierarchy, with an area per site | 145 ms | 44 MB | 91 ms | 5.3 MB |
 
 ## Areas
 
-With areas, each target is computed anew: one search in its own area, one in the backbone, and one in each other area. The last kind depends only on
-the differences between the border routers' distances, so most targets share it. That makes all routes three times as fast as without areas,
-and an event six times as slow. Most of the event's time goes into assembling blocks that turn out equal. Skipping the areas whose
-result is unchanged is the next step. A change of an overload bit also recomputes every target.
+With areas, a target needs one search in its own area, one in the backbone, and one in each other area. The last kind depends only on
+the differences between the border routers' distances, so most targets share it. That makes all routes three times as fast as without areas.
+
+Recomputing every target cost 156 ms per event, mostly to assemble blocks that turned out equal. An event outside the backbone now
+updates only the routers of its area, which gives 91 ms (two alternating runs each, within 2 ms). An event in the backbone still recomputes every
+target, and so does a change of an overload bit without areas.
 
 IS-IS routers are in both levels by default. If all links have the same areas and weights, the areas are dropped, and updates stay incremental.
 

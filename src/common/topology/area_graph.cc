@@ -62,7 +62,25 @@ std::vector<std::pair<AreaId, RouterId>> AreaGraph::find_home_areas(RouterId tar
   return homes;
 }
 
-AreaGraph::Routes AreaGraph::find_routes(RouterId target) const {
+std::optional<AreaGraph::Scope> AreaGraph::find_scope(std::span<const Link> changed_links) const {
+  std::set<RouterId> routers;
+  std::set<AreaId> changed_areas;
+  for (const Link& link : changed_links) {
+    if (link.areas.empty() || link.areas.front().area == kBackboneArea) return std::nullopt;
+    routers.insert({link.source, link.target});  // They may have left the area.
+    for (const LinkArea& entry : link.areas) changed_areas.insert(entry.area);
+  }
+  for (const auto& [id, area] : areas_) {
+    if (changed_areas.contains(id)) routers.insert(area.members.begin(), area.members.end());
+  }
+  Scope scope{{routers.begin(), routers.end()}, {}};
+  for (const RouterId router : routers) {
+    for (const auto& [id, member] : memberships_[router]) scope.areas.insert(id);
+  }
+  return scope;
+}
+
+AreaGraph::Routes AreaGraph::find_routes(RouterId target, const Scope* scope) const {
   Routes routes;
   routes.routes_.resize(memberships_.size());
   routes.routes_[target] = {0, {}, kOwnRoute};
@@ -85,7 +103,9 @@ AreaGraph::Routes AreaGraph::find_routes(RouterId target) const {
     add_tree(backbone, build_tree(backbone, backbone_seeds), 0, kBackboneRoute, routes);
   }
   for (const auto& [id, area] : areas_) {
-    if (id != kBackboneArea) add_border_routes(area, routes);
+    if (id != kBackboneArea && (scope == nullptr || scope->areas.contains(id))) {
+      add_border_routes(area, routes);
+    }
   }
   return routes;
 }

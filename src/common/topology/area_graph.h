@@ -3,6 +3,8 @@
 #include <map>
 #include <memory>
 #include <mutex>
+#include <optional>
+#include <set>
 #include <span>
 #include <vector>
 
@@ -46,7 +48,18 @@ class AreaGraph {
   // `links` are up, and sorted by (source, target).
   AreaGraph(size_t router_count, std::span<const Link> links);
 
-  Routes find_routes(RouterId target) const;
+  // The routers that link changes outside the backbone concern. No other router's routes change,
+  // except towards these.
+  struct Scope {
+    std::vector<RouterId> routers;  // Ascending.
+    std::set<AreaId> areas;         // All of their areas.
+  };
+
+  // Empty if one of `changed_links` is in the backbone.
+  std::optional<Scope> find_scope(std::span<const Link> changed_links) const;
+
+  // With `scope`, only the routes of its routers are valid.
+  Routes find_routes(RouterId target, const Scope* scope = nullptr) const;
 
  private:
   using Tree = Routes::Tree;

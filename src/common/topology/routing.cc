@@ -81,6 +81,11 @@ struct Routing::State {
   RoutesPointer compute_routes(RouterId target) const;
   RoutesPointer update_routes(const LinkGraph& old_graph, const RoutesPointer& old_routes) const;
 
+  // Replaces the next hops of `candidates`, which are ascending, where they differ.
+  template <typename AppendNextHops>
+  RoutesPointer patch_routes(const RoutesPointer& old_routes, std::vector<RouterId> candidates,
+                             const AppendNextHops& append_new_hops) const;
+
   // Shares blocks with `old_routes`, which may be null, and returns them if all blocks are shared.
   template <typename AppendNextHops>
   RoutesPointer build_routes(RouterId target, const RoutesPointer& old_routes,
@@ -102,12 +107,19 @@ struct Routing::State {
   std::vector<Slot> slots;
   std::vector<std::atomic<const TargetRoutes*>> ready_routes;
   std::weak_ptr<const State> previous;
-  std::optional<LinkChanges> changes;  // Against `previous`, if an incremental update applies.
+  // Against `previous`, if an incremental update applies: without areas, and with them.
+  std::optional<LinkChanges> changes;
+  std::optional<AreaGraph::Scope> area_scope;
 };
 
 void Routing::State::set_previous(const std::shared_ptr<State>& state) {
   if (state->slots.size() != slots.size() || state->block_shift != block_shift) return;
   previous = state;
+  if (area_graph && state->area_graph) {
+    std::vector<Link> changed_links;
+    std::ranges::set_symmetric_difference(state->links, links, std::back_inserter(changed_links));
+    area_scope = area_graph->find_scope(changed_links);
+  }
   if (area_graph || state->area_graph) return;
   for (RouterId router = 0; router < slots.size(); ++router) {
     if (graph.accepts_traffic(router, kNoRouter) !=
@@ -120,6 +132,36 @@ void Routing::State::set_previous(const std::shared_ptr<State>& state) {
   std::ranges::set_difference(links, state->links, std::back_inserter(changes->added));
 }
 
+template <typename AppendNextHops>
+RoutesPointer Routing::State::patch_routes(const RoutesPointer& old_routes,
+                                           std::vector<RouterId> candidates,
+                                           const AppendNextHops& append_new_hops) const {
+  std::vector<RouterId> new_hops;
+  std::erase_if(candidates, [&](RouterId router) {
+    new_hops.clear();
+    append_new_hops(router, new_hops);
+    return std::ranges::equal(new_hops, old_routes->get_next_hops(router));
+  });
+  if (candidates.empty()) return old_routes;
+
+  std::vector<TargetRoutes::Block> blocks = old_routes->get_blocks();
+  auto next_changed = candidates.begin();
+  const auto append_hops = [&](RouterId router, std::vector<RouterId>& hops) {
+    if (next_changed != candidates.end() && *next_changed == router) {
+      ++next_changed;
+      append_new_hops(router, hops);
+    } else {
+      for (const RouterId hop : old_routes->get_next_hops(router)) hops.push_back(hop);
+    }
+  };
+  while (next_changed != candidates.end()) {
+    const size_t index = *next_changed >> block_shift;
+    blocks[index] = build_block(index, block_shift, slots.size(), nullptr, append_hops);
+  }
+  return std::make_shared<TargetRoutes>(old_routes->get_target(), slots.size(), block_shift,
+                                        std::move(blocks));
+}
+
 RoutesPointer Routing::State::compute_routes(RouterId target) const {
   RoutesPointer old_routes;
   const std::shared_ptr<const State> old_state = previous.lock();
@@ -128,9 +170,13 @@ RoutesPointer Routing::State::compute_routes(RouterId target) const {
     if (changes) return update_routes(old_state->graph, old_routes);
   }
   if (area_graph) {
-    const AreaGraph::Routes routes = area_graph->find_routes(target);
-    return build_routes(target, old_routes,
-                        std::bind_front(&AreaGraph::Routes::append_next_hops, &routes));
+    const bool is_local =
+        old_routes && area_scope && !std::ranges::binary_search(area_scope->routers, target);
+    const AreaGraph::Routes routes =
+        area_graph->find_routes(target, is_local ? &*area_scope : nullptr);
+    const auto append_hops = std::bind_front(&AreaGraph::Routes::append_next_hops, &routes);
+    return is_local ? patch_routes(old_routes, area_scope->routers, append_hops)
+                    : build_routes(target, old_routes, append_hops);
   }
   const std::vector<uint64_t> distances = graph.find_distances(target);
   return build_routes(target, old_routes, [&](RouterId router, std::vector<RouterId>& hops) {
@@ -147,30 +193,7 @@ RoutesPointer Routing::State::update_routes(const LinkGraph& old_graph,
     graph.append_next_hops(
         router, target, [&](RouterId other) { return update.get_distance(other); }, hops);
   };
-  std::vector<RouterId> changed_routers = update.find_candidate_routers();
-  std::vector<RouterId> new_hops;
-  std::erase_if(changed_routers, [&](RouterId router) {
-    new_hops.clear();
-    append_new_hops(router, new_hops);
-    return std::ranges::equal(new_hops, old_routes->get_next_hops(router));
-  });
-  if (changed_routers.empty()) return old_routes;
-
-  std::vector<TargetRoutes::Block> blocks = old_routes->get_blocks();
-  auto next_changed = changed_routers.begin();
-  const auto append_hops = [&](RouterId router, std::vector<RouterId>& hops) {
-    if (next_changed != changed_routers.end() && *next_changed == router) {
-      ++next_changed;
-      append_new_hops(router, hops);
-    } else {
-      for (const RouterId hop : old_routes->get_next_hops(router)) hops.push_back(hop);
-    }
-  };
-  while (next_changed != changed_routers.end()) {
-    const size_t index = *next_changed >> block_shift;
-    blocks[index] = build_block(index, block_shift, slots.size(), nullptr, append_hops);
-  }
-  return std::make_shared<TargetRoutes>(target, slots.size(), block_shift, std::move(blocks));
+  return patch_routes(old_routes, update.find_candidate_routers(), append_new_hops);
 }
 
 Routing::Routing(const Topology& topology)

@@ -46,6 +46,15 @@ class AreaNetwork {
 
   Topology unite() const { return {std::vector<std::string>(kRouterCount), unite_areas(links_)}; }
 
+  void remove_random_link(std::mt19937& random) {
+    std::vector<Link>& links = links_[random() % 3];
+    if (links.empty()) return;
+    const Link removed = links[random() % links.size()];
+    std::erase_if(links, [&](const Link& link) {
+      return std::minmax(link.source, link.target) == std::minmax(removed.source, removed.target);
+    });
+  }
+
   std::vector<std::vector<RouterId>> compute_next_hops(RouterId target) const {
     std::vector<AreaId> homes;
     std::vector<AreaId> areas;
@@ -151,6 +160,25 @@ TEST(AreasTest, RoutesMatchEachRoutersOwnCalculationAndReachTheTarget) {
       }
     }
     previous = routing;
+  }
+}
+
+TEST(AreasTest, UpdatedRoutesEqualNewOnesWhenLinksFailAndReturn) {
+  for (uint32_t seed = 0; seed < 300; ++seed) {
+    std::mt19937 random(seed);
+    AreaNetwork network(random);
+    for (int step = 0; step < 10; ++step) {
+      const Topology before = network.unite();
+      network.remove_random_link(random);
+      const Topology after = network.unite();
+      for (const auto& [first, second] : {std::pair(before, after), std::pair(after, before)}) {
+        const Routing previous(first);
+        previous.compute_all_routes({});
+        ASSERT_EQ(Routing(second, previous).find_changed_targets(Routing(second), {}),
+                  std::vector<RouterId>())
+            << "seed " << seed;
+      }
+    }
   }
 }
 
