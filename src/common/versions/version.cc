@@ -11,6 +11,7 @@ namespace flowstitch {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
+constexpr int kCompressionJobBytes = 2 << 20;
 constexpr size_t kMaxTablesBytes = size_t{1} << 30;
 
 std::string decompress_tables(const std::string& frame) {
@@ -38,11 +39,15 @@ const pb::RangeTable& Version::get_held_table(RouterId router) const {
                                                                       : get_table(router);
 }
 
-std::string compress_tables(const pb::RangeTables& tables) {
+std::string compress_tables(const pb::RangeTables& tables, int thread_count) {
   const std::string bytes = tables.SerializeAsString();
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> context(ZSTD_createCCtx(),
                                                                      ZSTD_freeCCtx);
   ZSTD_CCtx_setParameter(context.get(), ZSTD_c_checksumFlag, 1);
+  if (thread_count > 1) {
+    ZSTD_CCtx_setParameter(context.get(), ZSTD_c_nbWorkers, thread_count);
+    ZSTD_CCtx_setParameter(context.get(), ZSTD_c_jobSize, kCompressionJobBytes);
+  }
   std::string frame(ZSTD_compressBound(bytes.size()), '\0');
   const size_t size =
       ZSTD_compress2(context.get(), frame.data(), frame.size(), bytes.data(), bytes.size());

@@ -29,7 +29,7 @@ struct Version {
 using VersionPointer = std::shared_ptr<const Version>;
 
 // Returns the value of StoredVersion.compressed_tables.
-std::string compress_tables(const pb::RangeTables& tables);
+std::string compress_tables(const pb::RangeTables& tables, int thread_count = 1);
 
 // `stored.compressed_tables` must hold `tables`.
 VersionPointer encode_version(pb::StoredVersion stored, pb::RangeTables tables);

@@ -61,9 +61,21 @@ HeldRanges::Difference HeldRanges::compare_versions(const Version& before,
 
 void HeldRanges::set_versions(const std::vector<VersionPointer>& versions) {
   if (versions == versions_) return;
+  // Versions that keep the ranges leave the results as they are.
+  const auto list_movers = [](std::span<const VersionPointer> active) {
+    std::vector<VersionPointer> movers;
+    std::ranges::copy_if(active.subspan(1), std::back_inserter(movers),
+                         [](const auto& version) { return !version->get_info().keeps_ranges(); });
+    return movers;
+  };
+  const bool has_same_ranges = !versions_.empty() &&
+                               std::ranges::count(versions, versions_.back()) > 0 &&
+                               std::ranges::count(versions_, versions.front()) > 0 &&
+                               list_movers(versions) == list_movers(versions_);
   versions_ = versions;
   std::erase_if(differences_,
                 [&](const auto& entry) { return std::ranges::count(versions, entry.first) == 0; });
+  if (has_same_ranges) return;
   moves_.assign(1, {});
   RangeAssignment lost;
   for (size_t index = 1; index < versions.size(); ++index) {

@@ -21,6 +21,9 @@ constexpr int64_t kFitsPerEpoch = 6;
 // The time limit of each stage of a search. A repair is urgent, and a later search refines it.
 constexpr int64_t kRepairStageUs = 125 * kMillisecondUs;
 constexpr int64_t kDecisionStageUs = 250 * kMillisecondUs;
+// A due search waits for link events up to these parts of an epoch.
+constexpr int64_t kDeferralDivisor = 6;
+constexpr int64_t kSurgeDeferralDivisor = 240;
 // A gain below this share of the present loss is within the noise of the estimates.
 constexpr double kMinRelativeGain = 0.01;
 // The same for a plan whose whole cost is the risk of an overflow, which noise changes far more.
@@ -287,7 +290,7 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
   PlanResult result = choose_plan(request, input, is_decision_due);
   if (!result.rejected_candidates.empty()) return result;
   result.is_for_boundary = is_for_boundary;
-  result.has_deferred_search = has_deferred_search_;
+  result.has_deferred_search = search_due_us_.has_value();
   if (due.duration_us > 0 && result.evaluation.min_coverage < kFullCoverage) {
     result.solve = make_solve_request(request, input, due);
     is_target_outdated_ = false;
@@ -377,6 +380,15 @@ bool Replanner::knows_loads(int64_t now_us) const {
          has_elapsed(now_us, *traffic_start_us_, 2 * get_report_interval_us(config_.timing));
 }
 
+// A search that only the loads call for yields to link events, but not for ever.
+bool Replanner::may_defer_search(int64_t now_us, bool is_due) {
+  search_due_us_ = is_due ? std::optional(search_due_us_.value_or(now_us)) : std::nullopt;
+  const int64_t timeout_us =
+      config_.timing.epoch_us /
+      (was_lossless_recently(now_us) ? kSurgeDeferralDivisor : kDeferralDivisor);
+  return !has_elapsed(now_us, search_due_us_.value_or(now_us), timeout_us);
+}
+
 PlanResult Replanner::choose_plan(const PlanRequest& request, ControlInput& input,
                                   bool is_decision_due) {
   PlanAssessment current = planner_.assess_current_plan(input);
@@ -389,12 +401,10 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, ControlInput& inpu
                       trigger_.is_search_due(current, input.network, move_count);
   input.tries_level_plans = is_due && has_room_for_loss(current.evaluation, input.network);
 
-  // A search that only the loads call for yields to a link event, but not twice in a row.
-  const bool is_required =
-      has_new_owners || is_decision_due || (needs_repair && request.needs_boundary);
-  const bool may_yield = !std::exchange(has_deferred_search_, false) && !is_required;
-  has_deferred_search_ = is_due && may_yield && (request.needs_version || needs_repair);
-  const bool needs_search = is_required || (is_due && !has_deferred_search_);
+  const bool is_required = has_new_owners || is_decision_due;
+  const bool may_yield = !is_required && may_defer_search(request.now_us, is_due);
+  const bool needs_search =
+      is_required || (is_due && !(may_yield && (request.needs_version || needs_repair)));
   if (!needs_search && !needs_repair) return {.evaluation = std::move(current.evaluation)};
 
   const DeadlineCheck is_preempted =
@@ -405,10 +415,7 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, ControlInput& inpu
           : planner_.remove_overlaps(input);
   current = improvement.current;
   if (needs_search) last_fit_us_ = request.now_us;
-  if (is_preempted && is_preempted()) {
-    has_deferred_search_ = true;
-    return {.evaluation = std::move(current.evaluation)};
-  }
+  if (is_preempted && is_preempted()) return {.evaluation = std::move(current.evaluation)};
   const bool is_accepted =
       has_new_owners || needs_repair || pays_for_version(request, input, improvement);
   const VersionCause cause = has_unplanned_links_ || !needs_search ? VersionCause::kTopology
@@ -421,6 +428,7 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, ControlInput& inpu
                                 std::back_inserter(rejected));
   if (!rejected.empty()) return {.rejected_candidates = std::move(rejected)};
   if (needs_search) {
+    search_due_us_.reset();
     const PlanAssessment& chosen = is_accepted ? improvement.plan.assessment : current;
     // One stage of a search may not suffice to adapt a target to other routes or loads.
     const bool is_converged = improvement.is_converged && !(is_decision_due && is_target_outdated_);
@@ -452,7 +460,7 @@ void Replanner::set_tables(const PlanRequest& request, const RangeAssignment& as
   if (!fenced_ranges.empty() && result.evaluation.min_coverage < kFullCoverage)
     result.unreplaced_routers = planner_.find_unreplaced_routers(assignment, fenced_ranges);
   *tables.mutable_routes() = routes_->update;
-  result.compressed_tables = compress_tables(tables);
+  result.compressed_tables = compress_tables(tables, config_.planner.thread_count);
   result.tables = std::move(tables);
 }
 

@@ -92,6 +92,7 @@ class Replanner {
   double compute_version_cost(const PlanRequest& request, const PlanAssessment& current) const;
   bool pays_for_version(const PlanRequest& request, const ControlInput& input,
                         const PlanImprovement& improvement) const;
+  bool may_defer_search(int64_t now_us, bool is_due);
   bool knows_loads(int64_t now_us) const;
   PlanResult choose_plan(const PlanRequest& request, ControlInput& input, bool is_decision_due);
   PlanResult make_result(const PlanRequest& request, const AssessedPlan& plan,
@@ -122,7 +123,7 @@ class Replanner {
 
   uint64_t term_ = 0;  // Of the last request.
   SolveTrigger trigger_;
-  bool has_deferred_search_ = false;  // The last due search has yielded to a link event.
+  std::optional<int64_t> search_due_us_;  // Since when a search has yielded to link events.
   // Routes have changed, or loads have needed a repair, since the background solver's last request.
   bool is_target_outdated_ = false;
 
