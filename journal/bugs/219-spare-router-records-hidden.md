@@ -17,7 +17,10 @@ The original script passed in two runs and reported its bug in a third, in which
 to one epoch. The script demands equal counts. No count fell, and the billed bytes and rates were unchanged.
 It did so again in one of two runs after the fix of bug 967. The bytes were unchanged, but the 95th percentile was 40% lower, with a `clock_error` gap, because a twice recorded epoch counts with the mean of its two recordings.
 
-**Still open:** If two hosts under one name share an epoch's packets, the true rate is the sum of their recordings. After a clock step, the two recordings
-are different minutes, and their sum is twice the true rate. Both leave the same objects: two processes that each claim the whole epoch, one of which arrives
-late. No rule is right for both. The mean never bills more than one of the recordings proves, and the bytes are right in either case.
-`TotalsTest.RateAddsTwoHostsThatShareThePacketsOfAnEpoch` expects the failure.
+**Second fix:** If two hosts under one name share an epoch's packets, the true rate is the sum of their recordings. After a clock step, the sum is twice the true rate, and in 0.6.0 both left the same objects.
+Manifests now name the chain of their data directory, and admitted time dates them. Chains that each count at most one epoch are therefore different hosts, and their rates are added.
+
+The first draft added the rates of all manifests that have a chain. But one host can still record an epoch twice, after `reset-clock` or a boot with three clocks behind, and its rate would have doubled. The mean
+stays for that, and for manifests without a chain. Port counters still take one host's reading where two overlap, which is never too high.
+
+`TotalsTest.RateAddsTwoHostsThatShareThePacketsOfAnEpoch` was the expected failure, and `RateHasTheMeanOfTwoRecordingsOfOneHost` covers the other case.

@@ -91,6 +91,21 @@ PortCount sum_disjoint_intervals(std::vector<PortInterval>& intervals) {
   return best_sums.back();
 }
 
+// The key is empty for manifests without a chain.
+using DurationsByChain = std::map<std::optional<uint64_t>, int64_t>;
+
+// Each host has its own chain, and admitted time dates its manifests. So chains that each count at
+// most one epoch have counted at the same time.
+int64_t compute_repeated_us(const Timing& timing, const DurationsByChain& durations_us) {
+  int64_t total_us = 0;
+  bool may_have_stepped = false;
+  for (const auto& [chain_id, duration_us] : durations_us) {
+    total_us += duration_us;
+    may_have_stepped = may_have_stepped || !chain_id || duration_us > timing.epoch_us;
+  }
+  return may_have_stepped ? std::max<int64_t>(total_us - timing.epoch_us, 0) : 0;
+}
+
 class CounterReader {
  public:
   CounterReader(const Timing& timing, size_t router_count)
@@ -106,7 +121,9 @@ class CounterReader {
         std::min(counters.counted_us + compute_counted_us(manifest), timing_.epoch_us);
     if (std::ranges::any_of(manifest.measurement().contexts(),
                             &pb::ContextMeasurement::packet_count)) {
-      traffic_durations_us_[id.source] += compute_counted_us(manifest);
+      const auto chain_id =
+          manifest.has_link() ? std::optional(manifest.link().chain_id()) : std::nullopt;
+      traffic_durations_us_[id.source][chain_id] += compute_counted_us(manifest);
     }
     if (is_measurement_complete(timing_, manifest)) {
       counters.is_complete = true;
@@ -118,8 +135,7 @@ class CounterReader {
 
   std::vector<RouterCounters> take_counters() {
     for (size_t router = 0; router < routers_.size(); ++router) {
-      routers_[router].repeated_us =
-          std::max<int64_t>(traffic_durations_us_[router] - timing_.epoch_us, 0);
+      routers_[router].repeated_us = compute_repeated_us(timing_, traffic_durations_us_[router]);
       for (auto& [name, intervals] : port_intervals_[router]) {
         PortCount& count = routers_[router].ports[name] = sum_disjoint_intervals(intervals);
         count.is_complete = count.is_complete && count.counted_us == timing_.epoch_us;
@@ -132,7 +148,7 @@ class CounterReader {
   const Timing& timing_;
   std::vector<RouterCounters> routers_;
   std::vector<IntervalsByPort> port_intervals_;
-  std::vector<int64_t> traffic_durations_us_;
+  std::vector<DurationsByChain> traffic_durations_us_;
 };
 
 }  // namespace

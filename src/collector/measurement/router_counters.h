@@ -63,7 +63,7 @@ struct RouterCounters {
   std::optional<uint64_t> following_byte_count;
   std::optional<LinkCounts> link_readings;  // Empty unless a complete manifest has them.
   // By how much the counted time of its processes with traffic exceeds the epoch. It is positive
-  // if the router recorded this epoch twice.
+  // if a clock may have stepped back, but not if two hosts recorded this epoch at the same time.
   int64_t repeated_us = 0;
 };
 

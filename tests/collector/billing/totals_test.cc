@@ -2,6 +2,7 @@
 #include <gtest/gtest-spi.h>
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -18,13 +19,14 @@ class TotalsTest : public BillingTest {
   TotalsTest() { register_table("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n"); }
 
   // A manifest of a whole epoch, in which the port `transit` received `byte_count` bytes.
-  void add_manifest(int epoch_index, RouterId router, uint64_t byte_count,
-                    uint64_t incarnation = 0) {
+  void add_manifest(int epoch_index, RouterId router, uint64_t byte_count, uint64_t incarnation = 0,
+                    std::optional<uint64_t> chain_id = {}) {
     const Epoch epoch = kFirstEpoch + epoch_index;
     pb::Manifest manifest;
     manifest.set_format_version(kManifestFormatVersion);
     manifest.mutable_measurement()->set_begin_us(kTiming.get_start_us(epoch));
     manifest.mutable_measurement()->set_end_us(kTiming.get_end_us(epoch));
+    if (chain_id) manifest.mutable_link()->set_chain_id(*chain_id);
     pb::PortMeasurement& port = *manifest.mutable_measurement()->add_ports();
     manifest.mutable_measurement()->add_contexts()->set_packet_count(byte_count);
     port.set_name("transit");
@@ -262,15 +264,20 @@ TEST_F(TotalsTest, RateCountsTheTimeOfBothRecordingsOfAnEpoch) {
   EXPECT_EQ(read_columns({"outbound_bytes", "billable_bps"}), "6000,400\n");
 }
 
-// A known issue: these objects equal those of a clock step, after which the sum would be twice the
-// true rate.
 TEST_F(TotalsTest, RateAddsTwoHostsThatShareThePacketsOfAnEpoch) {
   add_flows(0, 1500);
   add_flows(0, 1500);
   add_manifest(0, 1, 1);
-  for (const uint64_t incarnation : {0, 2}) add_manifest(0, 0, 1, incarnation);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_columns({"outbound_bytes", "billable_bps"}), "6000,800\n"),
-                          "6000,400");
+  for (const uint64_t incarnation : {0, 2}) add_manifest(0, 0, 1, incarnation, incarnation);
+  EXPECT_EQ(read_columns({"outbound_bytes", "billable_bps"}), "6000,800\n");
+}
+
+TEST_F(TotalsTest, RateHasTheMeanOfTwoRecordingsOfOneHost) {
+  add_flows(0, 1500);
+  add_flows(0, 1500);
+  add_manifest(0, 1, 1);
+  for (const uint64_t incarnation : {0, 2}) add_manifest(0, 0, 1, incarnation, /*chain_id=*/7);
+  EXPECT_EQ(read_columns({"outbound_bytes", "billable_bps"}), "6000,400\n");
 }
 
 TEST_F(TotalsTest, ASecondRecordingLowersOnlyTheRateOfTheBytesOfItsRouter) {
