@@ -11,6 +11,14 @@ unrelated bills at each restart. That rule was tried. It made the test below pas
 No exact rule exists: a packet that the stopped router translates to an address, and one that enters elsewhere with that address and passes it, leave the same records and manifests. Reading the NAT rules in advance would not name
 the addresses of replies, which are those of any client.
 
+Three more rules were rejected by reasoning:
+
+| Rule | What stands in the way |
+|---|---|
+| Doubt only the contexts that the observed contexts connect to an incomplete translator | It is safe for a known translator. But one capture drop there makes all transit records behind it unproven, including flows that only share a link with its traffic. |
+| Doubt replies under their key before the translation, which has the known pool address | It covers new clients, but not a new pool address, and replies to known clients would then count under neither key. |
+| A pinned eBPF program collects the addresses while the process is down | Collectors learn them only after the restart, so answers are too high until then, and every packet pays for a second pair of filters. |
+
 **Test:** `SecondKeysTest.CountsAnAddressThatIsFirstUsedWhileItsRouterIsAbsent` is expected to fail.
 
 **Cost:** none.

@@ -13,11 +13,14 @@ tunnel had the same fault, and now saves a translation record. So does a router 
 
 **Cost:** One translation record for each flow that a router other than the ingress translates into an `external` tunnel, and one for each pair of addresses whose packets it fragments.
 
-**Still open:** A packet from a scrubber looks like any that enters. It counts twice if a router translates it on its way to or from the scrubber
-(`SampledMergeTest.CountsAPacketAgainThatIsTranslatedWhenItReturnsFromAScrubber`). Later fragments count twice if the scrubber makes them, or if they are ICMP
-(`CountsAPacketAgainThatReachesAScrubberTranslatedOrLeavesItFragmented`). Both tests are expected to fail.
+**Second fix:** A packet that visited a scrubber still counted twice if a router translated it on its way there or back, and so did fragments that the scrubber made. The interface map now has the neighbor
+`scrubber`. What arrives there is not entering, and what is translated toward it has a translation record: the two rules of a tunnel between routers. Plain packets stay on the fast path.
+The cases `scrubber_*` of `test_live_forwarding.py` assert exact totals. All three failed with the interface mapped to `external`; the later fragments added 43,920 bytes to 270,000.
+`SampledMergeTest.CountsAPacketOnceThatIsTranslatedBeforeOrAfterAScrubber` replaces two expected failures, whose records such a router no longer writes.
 
-No router can tell a scrubber's interface from a customer's. Each sees one packet leave with one key and one enter with another, exactly as for two packets. The saved records are the same in both cases, so no rule of merge can separate them.
+**Limits:** A scrubber that is mapped to `external` counts as before. So does a packet that is translated toward a scrubber while that router's records are absent, because it returns without a previous router.
+
+**Why the map must say it:** No router can tell a scrubber's interface from a customer's. Each sees one packet leave with one key and one enter with another, exactly as for two packets. The saved records are the same in both cases, so no rule of merge can separate them.
 
 A translation record for every packet that an egress router translates was tried. With it, merge counted a packet once that was translated on its way to a scrubber. But plain NAT at an egress then saved a second record, whatever
 the flow's hash (`LiveTunnel.NatKeepsTheReceivedKeyOnlyIfThePacketComesFromAnotherRouter` showed it). A carrier-grade NAT would fill its table with those and shed the flows that it records today, so it was not kept. It also

@@ -72,7 +72,8 @@ class LiveCluster:
         rows = [f"{source},{target},1" for source, target in links]
         rows += [f"{source},{target},10" for source, target in backup_links]
         self.topology_option = self.write_input("topology", ["source,target,weight", *rows])
-        rows = [f"to-{name},{name}" for name in names] + ["to-*,external"]
+        rows = [f"to-{name},{name}" for name in names]
+        rows += ["to-scrubber,scrubber", "to-*,external"]
         self.interfaces_option = self.write_input("interfaces", ["interface,neighbor", *rows])
         rows = [f"{name},{ROUTER_IDS[name]}" for name in names if name in ROUTER_IDS]
         self.ospf_option = self.write_input("ospf-routers", ["router,router_id", *rows])

@@ -3,16 +3,22 @@
 Usage: live_traffic.py serve ADDRESS
        live_traffic.py send ADDRESS FIRST_PORT SECONDS
        live_traffic.py burst ADDRESS FLOWS PACKETS_PER_FLOW PACKET_BYTES TTL [SECONDS [TTL_STEP]]
+       live_traffic.py tunnel INTERFACE udp-sender|tcp-server|tcp-client ADDRESS PORT
 """
 
+import fcntl
 import json
+import os
 import socket
 import struct
 import sys
 import time
+from itertools import cycle
 
 SERVER_PORT = 5001
 IP_MTU_DISCOVER = 10
+TUNSETIFF = 0x400454CA
+TUN_FLAGS = 0x1001  # IFF_TUN and IFF_NO_PI.
 FLOW_COUNT = 20  # Per protocol.
 DATAGRAM_COUNT = 50
 TCP_PAYLOAD_BYTES = 500_000  # The kernel forwards most of it as GSO packets.
@@ -87,9 +93,30 @@ def send_bursts(
                 udp_socket.sendto(bytes(packet_bytes - UDP_HEADER_BYTES), (address, port))
 
 
+def run_tunnel(interface: str, mode: str, address: tuple[str, int]) -> None:
+    """Carry IPv4 packets in one direction. Only the mode tcp-client receives them."""
+    device = os.open("/dev/net/tun", os.O_RDWR)
+    fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH22x", interface.encode(), TUN_FLAGS))
+    if mode == "tcp-client":
+        stream = socket.create_connection(address).makefile("rb")
+        while header := stream.read(4):
+            os.write(device, header + stream.read(int.from_bytes(header[2:], "big") - 4))
+        return
+    if mode == "tcp-server":
+        outer_sockets = cycle([socket.create_server(address).accept()[0]])
+    else:
+        # No router records the flows that the sending router owns, so there must be others.
+        outer_sockets = cycle([socket.socket(type=socket.SOCK_DGRAM) for _ in range(60)])
+    while packet := os.read(device, 1 << 16):
+        if packet[0] >> 4 == 4:
+            next(outer_sockets).sendto(packet, address)
+
+
 if __name__ == "__main__":
     if sys.argv[1] == "serve":
         serve_connections(sys.argv[2])
+    elif sys.argv[1] == "tunnel":
+        run_tunnel(sys.argv[2], sys.argv[3], (sys.argv[4], int(sys.argv[5])))
     elif sys.argv[1] == "burst":
         send_bursts(sys.argv[2], *map(int, sys.argv[3:]))
     else:

@@ -4,6 +4,9 @@
               |         |                  a has VXLAN tunnels to c, through b, and to d, through e.
               e ------- d                  The client has one to c.
 
+Programs handle two more tunnels: from the client to a, which is the TCP client, and from a to the
+server, which sends nothing back.
+
 Each case has its own destination, which stands for a customer, and its own epochs.
 """
 
@@ -16,7 +19,7 @@ from dataclasses import dataclass
 
 import pytest
 from live_cluster import TRAFFIC_COMMAND, LiveCluster, requires_namespaces
-from live_network import CLIENT_ADDRESS, LiveNetwork
+from live_network import CLIENT_ADDRESS, SERVER_ADDRESS, LiveNetwork, poll_until
 
 pytestmark = requires_namespaces
 
@@ -27,6 +30,7 @@ FLOW_COUNT = 60
 PACKETS_PER_FLOW = 3
 VXLAN_PORT = 4789
 CUSTOMER_VXLAN_PORT = 4790
+PROGRAM_TUNNEL_PORT = 1194
 # Merge cannot tell whether two parts this close in time share a packet.
 GUARD_SECONDS = 0.3
 
@@ -43,11 +47,16 @@ class Case:
     uses_known_links: bool = True
 
 
+SCRUBBER_ROUTE = "b ip rule add to DST iif to-a table 7\nb ip route add DST via 10.3.0.2 table 7"
+SOURCE_REWRITE = "b nft add rule ip t rewrite ip daddr DST oifname {} ip saddr set 10.8.0.2"
 CASES = {
     "shortest_path": Case(),
     "policy_route": Case("a ip rule add to DST table 7\na ip route add DST via 10.0.4.1 table 7"),
-    "scrubber": Case(
-        "b ip rule add to DST iif to-a table 7\nb ip route add DST via 10.3.0.2 table 7"
+    "scrubber": Case(SCRUBBER_ROUTE),
+    "scrubber_after_nat": Case(f"{SCRUBBER_ROUTE}\n{SOURCE_REWRITE.format('to-scrubber')}"),
+    "scrubber_before_nat": Case(f"{SCRUBBER_ROUTE}\n{SOURCE_REWRITE.format('to-c')}"),
+    "scrubber_with_fragments": Case(
+        f"{SCRUBBER_ROUTE}\nscrubber ip route add DST via 10.3.0.1 mtu 1280", packet_bytes=1500
     ),
     "blackhole": Case("c ip route add blackhole DST", discarding_router="c"),
     "firewall": Case("c nft add rule ip t forward ip daddr DST drop", discarding_router="c"),
@@ -67,8 +76,14 @@ CASES = {
         "a ip route add DST via 10.4.2.2 mtu 1400", packet_bytes=1500
     ),
     "vxlan_customer": Case(f"client ip route add DST via 10.5.0.1 src {CLIENT_ADDRESS}"),
+    "program_tcp_client": Case(f"client ip route add DST dev to-tcp src {CLIENT_ADDRESS}"),
+    "program_udp_sender": Case("a ip route add DST dev to-udp"),
     "vxlan_unknown_link": Case("a ip route add DST via 10.4.3.2", uses_known_links=False),
     "alternating_ttl": Case(ttl_step=30),
+    # The identifications of any case may pass 0, which identifies no packet.
+    "alternating_ttl_with_identification_0": Case(
+        "client nft add rule ip t rewrite ip daddr DST ip ttl 34 ip id set 0", ttl_step=30
+    ),
     "transit_nat": Case("b nft add rule ip t nat ip daddr DST snat to 10.0.1.1"),
     "alternating_ttl_in_loop": Case(
         "c ip route add DST via 10.0.1.1", ttl=16, ttl_step=2, is_exact=False
@@ -102,6 +117,11 @@ c nft add chain ip t forward {{ type filter hook forward priority 0 ; }}
 c nft add chain ip t nat {{ type nat hook postrouting priority 100 ; }}
 b nft add table ip t
 b nft add chain ip t nat {{ type nat hook postrouting priority 100 ; }}
+b nft add chain ip t rewrite {{ type filter hook postrouting priority 0 ; }}
+client nft add table ip t
+client nft add chain ip t rewrite {{ type filter hook postrouting priority 0 ; }}
+a ip route add {SERVER_ADDRESS} via 10.0.0.2
+b ip route add {SERVER_ADDRESS} via 10.0.1.2
 b ip route add 10.1.0.0/24 via 10.0.0.1
 c ip route add 10.1.0.0/24 via 10.0.1.1
 c ip link add to-customer up type vxlan id 4 remote {CLIENT_ADDRESS} dstport {CUSTOMER_VXLAN_PORT}
@@ -111,11 +131,32 @@ client ip address add 10.5.0.2/24 dev tunnel
 scrubber ip route add default via 10.3.0.1"""
 
 
+def start_program_tunnels(network):
+    def start_end(host, interface, mode, address):
+        network.run_ip(host, f"tuntap add {interface} mode tun")
+        network.run_ip(host, f"link set {interface} up")
+        arguments = ["tunnel", interface, mode, address, PROGRAM_TUNNEL_PORT]
+        network.start_process(host, mode, *TRAFFIC_COMMAND, *arguments)
+
+    def wait_for_tcp_socket(host, state):
+        poll_until(lambda: network.run_command(host, "ss", "-Ht", "state", state))
+
+    start_end("a", "to-udp", "udp-sender", SERVER_ADDRESS)
+    start_end("client", "to-tcp", "tcp-server", CLIENT_ADDRESS)
+    wait_for_tcp_socket("client", "listening")
+    start_end("a", "to-tcp", "tcp-client", CLIENT_ADDRESS)
+    wait_for_tcp_socket("a", "established")
+    poll_until(lambda: "LOWER_UP" in network.run_ip("a", "link show to-udp"))
+
+
 def create_network(network):
     network.create_hosts(ROUTERS, LINKS)
     network.add_host("scrubber")
     network.enable_forwarding("scrubber")
     network.connect_hosts("b", "scrubber", "10.3.0")
+    # A packet with the identification 0 is identified by its checksum, which offload leaves out.
+    network.run_command("client", "ethtool", "-K", "to-a", "tx", "off")
+    start_program_tunnels(network)
     lines = COMMON_COMMANDS.splitlines()
     for tunnel_id, ends in TUNNELS.items():
         for number, (router, name, remote) in enumerate(ends, 1):
@@ -212,7 +253,9 @@ def test_no_counter_is_too_high_and_no_flow_is_missing_at_full_coverage(results,
         assert counters == {key: sent_counters[key] for key in counters}
 
 
-@pytest.mark.parametrize("name", [name for name in CASES if name.startswith("vxlan_external")])
+@pytest.mark.parametrize(
+    "name", [name for name in CASES if name.startswith(("vxlan_external", "scrubber"))]
+)
 def test_packets_that_enter_again_count_once_under_all_keys(results, name):
     reports, flows, _ = results[name]
     byte_count = sum(row["bytes"] for row in flows if row["dst_addr"] == DESTINATIONS[name])
@@ -224,6 +267,14 @@ def test_the_outer_packets_of_a_customer_are_searchable_but_unproven(results):
     rows = [row for row in results["vxlan_customer"][1] if row["dst_port"] == CUSTOMER_VXLAN_PORT]
     assert sum(row["bytes"] for row in rows) == 0
     assert sum(row["unproven_bytes"] for row in rows) >= FLOW_COUNT * PACKETS_PER_FLOW * 150
+
+
+@pytest.mark.parametrize("name", [name for name in CASES if name.startswith("program")])
+def test_the_outer_packets_of_a_program_are_unproven(results, name):
+    flows = results[name][1]
+    rows = [row for row in flows if PROGRAM_TUNNEL_PORT in (row["src_port"], row["dst_port"])]
+    assert sum(row["bytes"] for row in rows) == 0
+    assert sum(row["unproven_bytes"] for row in rows) > 0
 
 
 @pytest.mark.parametrize("name", [name for name in CASES if CASES[name].uses_known_links])

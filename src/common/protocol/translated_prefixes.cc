@@ -121,6 +121,13 @@ void TranslatedPrefixes::add_tunnel_peer(const FlowKey& inbound) {
                   make_host_prefix(inbound.src_addr, inbound.ip_version, false));
 }
 
+void TranslatedPrefixes::erase_connections() {
+  std::erase_if(tunnel_peers_, [](const auto& entry) {
+    const FlowKey& socket = entry.first;
+    return socket.src_port != 0 && socket.dst_port != 0 && socket != widen_to_all_ports(socket);
+  });
+}
+
 void TranslatedPrefixes::add_peer_prefix(FlowKey socket, const Prefix& prefix) {
   // A `local` route can give a router any number of addresses.
   constexpr size_t kMaxTotalSocketCount = 8 * kMaxSocketCount;
@@ -163,7 +170,8 @@ bool TranslatedPrefixes::contains_tunnel_peer(const FlowKey& inbound) const {
 
 bool TranslatedPrefixes::matches_tunnel_key(const FlowKey& key) const {
   for (const FlowKey& inbound : {key, reverse_flow_key(key)}) {
-    if (contains_tunnel_peer(widen_to_all_ports(inbound))) return true;
+    if (contains_tunnel_peer(inbound) || contains_tunnel_peer(widen_to_all_ports(inbound)))
+      return true;
     for (const auto ignored_port : {&FlowKey::src_port, &FlowKey::dst_port}) {
       FlowKey pattern = inbound;
       pattern.*ignored_port = 0;

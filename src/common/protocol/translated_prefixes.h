@@ -24,9 +24,11 @@ class TranslatedPrefixes {
 
   // Adds the end of `sent` that differs from `received`; if both do, the source.
   void add_translation(const FlowKey& received, const FlowKey& sent);
-  // `inbound` is the key of an outer packet from the peer to the router, in which at most one port
-  // is not 0. That port alone is compared. Without one, only keys without ports match.
+  // `inbound` is the key of an outer packet from the peer to the router. If only one port is not 0,
+  // that port alone is compared. Without one, only keys without ports match. With both, it is a
+  // connection, which matches only itself.
   void add_tunnel_peer(const FlowKey& inbound);
+  void erase_connections();
   void set_raises_ttls(bool raises_ttls) { raises_ttls_ = raises_ttls; }
   // Throws InputError.
   void add_prefixes(const pb::Translator& translator);

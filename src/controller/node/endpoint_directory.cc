@@ -40,6 +40,7 @@ bool EndpointDirectory::update_translator(int64_t now_us, RouterId router,
     if (now_us - *state.idle_since_us >= kIdleTimeoutUs) state.prefixes = {};
   } else {
     state.idle_since_us.reset();
+    state.prefixes.erase_connections();  // The report has those that are still open.
     state.prefixes.add_prefixes(reported.translators(0));
   }
   state.prefixes.set_raises_ttls(!reported.translators().empty() &&

@@ -31,7 +31,9 @@ struct CapturedPacket {
   std::array<uint8_t, kLabelSize + kMaxCapturedBytes> bytes;
 
   // True if no router has seen the packet before, as far as this one can tell.
-  bool is_entering() const { return !is_router(input.neighbor) && !is_reentering; }
+  bool is_entering() const {
+    return !is_router(input.neighbor) && !input.is_scrubber && !is_reentering;
+  }
   ByteView get_ip_bytes() const { return ByteView(bytes).first(size).subspan(kLabelSize); }
   std::span<uint8_t> get_ip_bytes() { return std::span(bytes).first(size).subspan(kLabelSize); }
   // 0 states that this router lowers the TTL of the IP packet itself, on which merge relies.

@@ -52,10 +52,13 @@ InterfaceMap read_interface_map(const std::string& path,
   const RouterIndex routers(router_names);
   const auto parse_role = [&](std::string_view text) -> InterfaceRole {
     const std::string keyword = normalize_name(text);
+    const bool is_router_name = std::ranges::count(router_names, text) > 0;
+    if (keyword == "scrubber" && !is_router_name)
+      return {.kind = InterfaceRole::Kind::kCaptured, .is_scrubber = true};
     if (keyword != "external" && keyword != "ignore") {
       return {InterfaceRole::Kind::kCaptured, routers.get_router_id(text)};
     }
-    if (std::ranges::count(router_names, text) > 0) {
+    if (is_router_name) {
       throw InputError("neighbor {} is both a keyword and a router's name", quote_text(text));
     }
     return {keyword == "ignore" ? InterfaceRole::Kind::kIgnored : InterfaceRole::Kind::kCaptured};
@@ -69,8 +72,8 @@ InterfaceMap read_interface_map(const std::string& path,
       throw InputError("neighbor {} is this router", quote_text(router_names[router]));
     }
     if (row.has_value(kPort)) {
-      if (role != InterfaceRole{InterfaceRole::Kind::kCaptured}) {
-        throw InputError("port {} needs the neighbor \"external\"",
+      if (!role.is_captured() || is_router(role.neighbor)) {
+        throw InputError("port {} needs the neighbor \"external\" or \"scrubber\"",
                          quote_text(row.get_text(kPort)));
       }
       role.port = find_or_add_port(row.get_text(kPort), map.port_names);

@@ -21,6 +21,9 @@ struct InterfaceRole {
   Kind kind = Kind::kUnlisted;
   RouterId neighbor = kNoRouter;
   PortIndex port = kNoPort;
+  // It is external, but each packet that arrives on it has left the network through a scrubber's
+  // interface, on this router or another.
+  bool is_scrubber = false;
 
   bool is_captured() const { return kind == Kind::kCaptured; }
   bool operator==(const InterfaceRole&) const = default;

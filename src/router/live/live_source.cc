@@ -87,7 +87,9 @@ class LiveSource : public PacketSource {
   }
 
   std::vector<uint32_t> take_uncertain_discards(Epoch epoch) override {
-    resolver_.expire_raised_ttls(epoch);  // This function is called as each epoch ends.
+    // This function is called as each epoch ends.
+    resolver_.expire_raised_ttls(epoch);
+    resolver_.expire_tunnel_connections();
     return resolver_.take_uncertain_discards(epoch);
   }
 

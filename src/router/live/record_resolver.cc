@@ -100,6 +100,7 @@ void RecordResolver::add_departure(const CapturedPacket& sent, uint8_t flags) {
     } else {
       links_.add_originated_packet(sent, receiver);
     }
+    if (!is_tunneled) tunnels_.add_originated_packet(sent);
   }
   tunnels_.add_inner_departure(sent, sent.output_index);
   if ((flags & (kRecordIsOriginated | kRecordIsMatched)) != 0) return;
@@ -163,8 +164,8 @@ void RecordResolver::queue_forwarded(const CapturedPacket& received, const Captu
   // The other segments or fragments of a dropped departure may have left, and have this key.
   const bool has_other_parts =
       after.is_fragment ? !has_ports(after.key.protocol) : after.ip_size < before.ip_size;
-  const bool may_be_seen_again = is_router(output.neighbor) || may_have_left ||
-                                 (is_dropped && has_other_parts) ||
+  const bool may_be_seen_again = is_router(output.neighbor) || output.is_scrubber ||
+                                 may_have_left || (is_dropped && has_other_parts) ||
                                  monitor_.find_tunnel_kind(sent.output_index) != TunnelKind::kNone;
   if (is_router(output.neighbor)) {
     if (has_new_key && !is_outer) translated_prefixes_.add_translation(before.key, after.key);

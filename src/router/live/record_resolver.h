@@ -33,7 +33,8 @@ class RecordResolver {
 
   // Queues the waiting packets from before `expiry_us`.
   void expire_packets(int64_t expiry_us) { matcher_.expire_packets(expiry_us); }
-  void confirm_tunnel_peers() { tunnels_.confirm_consumed_packets(); }
+  void confirm_tunnel_peers() { tunnels_.confirm_local_packets(); }
+  void expire_tunnel_connections() { tunnels_.expire_connections(); }
   // As PacketSource::take_uncertain_discards.
   std::vector<uint32_t> take_uncertain_discards(Epoch epoch);
   // Stops reporting raised TTLs if the router has raised none since the start of `epoch`.

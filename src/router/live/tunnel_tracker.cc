@@ -4,17 +4,23 @@
 #include <utility>
 
 #include "common/flow/tunnel_protocols.h"
-#include "router/live/local_servers.h"
+#include "router/live/local_sockets.h"
 #include "router/live/packet_history.h"
 
 namespace flowstitch::router {
 namespace {
 
 constexpr uint16_t kEspInUdpPort = 4500;  // RFC 3948.
-constexpr size_t kMaxConsumedKeyCount = 4096;
+constexpr size_t kMaxLocalKeyCount = 4096;
 
 ByteView get_key_address(const IpAddress& address, uint8_t ip_version) {
   return ByteView(address).first(ip_version == 4 ? 4 : address.size());
+}
+
+// Returns the key of the later fragments.
+FlowKey remove_ports(FlowKey key) {
+  key.src_port = key.dst_port = 0;
+  return key;
 }
 
 }  // namespace
@@ -117,28 +123,64 @@ bool TunnelTracker::add_remote_end(const Sighting& outer) {
 void TunnelTracker::add_local_port_peer(FlowKey inbound, bool is_fragment) {
   inbound.src_port = 0;
   prefixes_.add_tunnel_peer(inbound);
-  inbound.dst_port = 0;
-  if (is_fragment) prefixes_.add_tunnel_peer(inbound);
+  if (is_fragment) prefixes_.add_tunnel_peer(remove_ports(inbound));
 }
 
-void TunnelTracker::add_consumed_packet(const PacketSummary& summary) {
-  const FlowKey& key = summary.key;
+void TunnelTracker::add_local_traffic(const FlowKey& inbound, LocalTraffic traffic) {
+  const bool is_udp = inbound.protocol == IPPROTO_UDP;
   const bool is_ipsec =
-      key.protocol == IPPROTO_ESP || (key.protocol == IPPROTO_UDP && key.dst_port == kEspInUdpPort);
+      inbound.protocol == IPPROTO_ESP || (is_udp && inbound.dst_port == kEspInUdpPort);
   const bool may_reach_program =
-      monitor_.has_program_tunnel() && key.dst_port != 0 &&
-      (key.protocol == IPPROTO_TCP ||
-       (key.protocol == IPPROTO_UDP && !monitor_.is_tunnel_port(key.dst_port)));
+      monitor_.has_program_tunnel() && inbound.dst_port != 0 &&
+      (inbound.protocol == IPPROTO_TCP || (is_udp && !monitor_.is_tunnel_port(inbound.dst_port)));
   if (!is_ipsec && !may_reach_program) return;
-  if (!summary.is_fragment && prefixes_.matches_tunnel_key(key)) return;
-  if (consumed_keys_.size() < kMaxConsumedKeyCount) consumed_keys_[key] |= summary.is_fragment;
+  if (!traffic.has_fragment && prefixes_.matches_tunnel_key(inbound)) return;
+  if (local_traffic_.size() >= kMaxLocalKeyCount) return;
+  LocalTraffic& total = local_traffic_[inbound];
+  total.has_fragment |= traffic.has_fragment;
+  total.has_arrival |= traffic.has_arrival;
 }
 
-void TunnelTracker::confirm_consumed_packets() {
-  if (consumed_keys_.empty()) return;
-  LocalServers servers;
-  for (const auto& [key, is_fragment] : std::exchange(consumed_keys_, {})) {
-    if (servers.receives_key(key)) add_local_port_peer(key, is_fragment);
+void TunnelTracker::add_originated_packet(const CapturedPacket& sent) {
+  if (!monitor_.has_program_tunnel() || is_multicast(sent.get_ip_bytes())) return;
+  const PacketSummary summary = summarize_packet(sent.get_ip_bytes());
+  // A kernel tunnel sends from any port.
+  if (summary.key.protocol == IPPROTO_UDP && monitor_.is_tunnel_port(summary.key.dst_port)) return;
+  add_local_traffic(reverse_flow_key(summary.key), {.has_fragment = summary.is_fragment});
+}
+
+void TunnelTracker::confirm_local_packets() {
+  if (local_traffic_.empty()) return;
+  LocalDelivery delivery;
+  const LocalSockets sockets;
+  for (const auto& [key, traffic] : std::exchange(local_traffic_, {})) {
+    const std::optional<FlowKey> delivered = delivery.find_delivered_key(key);
+    if (!delivered) continue;
+    // A UDP socket without an arrival may only be waiting for the reply to one request.
+    if (key.protocol == IPPROTO_ESP || (traffic.has_arrival && sockets.has_server(*delivered))) {
+      add_local_port_peer(key, traffic.has_fragment);
+    } else if (sockets.has_connection(*delivered) &&
+               connections_.size() < LocalSockets::kMaxConnectionCount) {
+      connections_[key] = {*delivered};
+      prefixes_.add_tunnel_peer(key);
+      if (traffic.has_fragment) prefixes_.add_tunnel_peer(remove_ports(key));
+    }
+  }
+}
+
+void TunnelTracker::expire_connections() {
+  if (connections_.empty()) return;
+  const LocalSockets sockets;
+  prefixes_.erase_connections();
+  for (auto entry = connections_.begin(); entry != connections_.end();) {
+    auto& [key, connection] = *entry;
+    const bool is_closed = !sockets.has_connection(connection.delivered_key);
+    if (std::exchange(connection.is_closed, is_closed) && is_closed) {
+      entry = connections_.erase(entry);
+    } else {
+      prefixes_.add_tunnel_peer(key);
+      ++entry;
+    }
   }
 }
 

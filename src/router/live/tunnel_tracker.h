@@ -38,10 +38,17 @@ class TunnelTracker {
   // For an arrival that has neither left nor been dropped. IPsec without an interface, and a tunnel
   // that a program handles, show no pair, so each such packet that they may have received counts as
   // an outer one.
-  void add_consumed_packet(const PacketSummary& summary);
-  // Adds the senders of those packets that a server on this host receives. A client's
-  // port for one request is closed by then. Throws Error.
-  void confirm_consumed_packets();
+  void add_consumed_packet(const PacketSummary& summary) {
+    add_local_traffic(summary.key, {summary.is_fragment, true});
+  }
+  // The same for a packet that this host has sent, and that is in no pair.
+  void add_originated_packet(const CapturedPacket& sent);
+  // Adds the remote ends of those packets whose socket on this host is still open. That of a single
+  // request is closed by then. Throws Error.
+  void confirm_local_packets();
+  // Removes the connections that were closed at the previous call and still are. Call it once
+  // per epoch.
+  void expire_connections();
 
  private:
   struct Sighting {
@@ -55,6 +62,16 @@ class TunnelTracker {
     bool is_on_bridge = false;  // An inner packet may then have used another port of the bridge.
   };
 
+  struct LocalTraffic {
+    bool has_fragment = false;
+    bool has_arrival = false;
+  };
+
+  struct Connection {
+    FlowKey delivered_key;  // After this host's NAT.
+    bool is_closed = false;
+  };
+
   static Sighting create_sighting(const CapturedPacket& packet, bool is_departure);
   bool may_contain(const Sighting& outer, const Sighting& inner) const;
   Sighting& find_slot(uint32_t buffer_tag) { return sightings_[buffer_tag % sightings_.size()]; }
@@ -63,6 +80,7 @@ class TunnelTracker {
   }
   // Returns true if the remote end of `outer` is a router.
   bool add_remote_end(const Sighting& outer);
+  void add_local_traffic(const FlowKey& inbound, LocalTraffic traffic);
   // Adds the source of `inbound` as a peer of its destination port.
   void add_local_port_peer(FlowKey inbound, bool is_fragment);
 
@@ -71,7 +89,8 @@ class TunnelTracker {
   TranslatedPrefixes& prefixes_;
   std::array<Sighting, 1024> sightings_{};            // Outer arrivals and inner departures.
   std::array<PacketSummary, 256> first_fragments_{};  // Of outer arrivals.
-  std::map<FlowKey, bool> consumed_keys_;             // True after a fragment.
+  std::map<FlowKey, LocalTraffic> local_traffic_;     // By the inbound key, since the last check.
+  std::map<FlowKey, Connection> connections_;         // By the inbound key.
   Sighting last_inner_departure_;
   PacketSummary last_outer_;            // Of the latest pair of departures.
   std::map<int, bool> is_from_router_;  // By interface index, for its latest pair.

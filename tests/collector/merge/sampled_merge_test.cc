@@ -337,29 +337,23 @@ TEST(SampledMergeTest, CountsAPacketOnceWhoseTtlARouterRaisesBetweenTwoOwners) {
   }
 }
 
-// Expected to fail: router 1 takes a packet from a scrubber for a new one, and records the key that
-// its NAT gives it.
-TEST(SampledMergeTest, CountsAPacketAgainThatIsTranslatedWhenItReturnsFromAScrubber) {
+// Router 1 translates the packet on its way from the scrubber, or on its way there.
+TEST(SampledMergeTest, CountsAPacketOnceThatIsTranslatedBeforeOrAfterAScrubber) {
   FlowKey translated_key = kUdpKey;
   translated_key.src_port = 5000;
-  const size_t row_count =
-      merge_passes({{0, 64, 0, {0, 1, kNoRouter}}, {0, 62, 0, {kNoRouter, 1, 2}, translated_key}})
-          .size();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1), "row_count");
-}
-
-// Expected to fail: a scrubber returns the packet with the key that router 1 has given it, or with
-// a later fragment, which has no ports.
-TEST(SampledMergeTest, CountsAPacketAgainThatReachesAScrubberTranslatedOrLeavesItFragmented) {
-  FlowKey translated_key = kUdpKey;
-  translated_key.src_port = 5000;
-  FlowKey fragment_key = kUdpKey;
-  fragment_key.dst_port = 0;
-  for (const FlowKey& key : {translated_key, fragment_key}) {
-    const size_t row_count =
-        merge_passes({{0, 64, 1, {0, 1, kNoRouter}}, {0, 62, 1, {kNoRouter, 2, kNoRouter}, key}})
-            .size();
-    EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1), "row_count");
+  const Pass first{0, 64, 0, {0, 1, kNoRouter}};
+  const std::vector<std::vector<Pass>> cases = {
+      {first,
+       {0, 62, 0, {kNoRouter, 1, kNoRouter}},
+       {0, 61, 0, {kTranslationHop, 1, kNoRouter}, translated_key},
+       {0, 61, 0, {1, 2, kNoRouter}, translated_key}},
+      {first,
+       {0, 63, 0, {kTranslationHop, 1, kNoRouter}, translated_key},
+       {0, 62, 0, {kNoRouter, 2, kNoRouter}, translated_key}}};
+  for (const std::vector<Pass>& passes : cases) {
+    auto packet_counts = merge_passes(passes);
+    EXPECT_EQ(packet_counts.size(), 1);
+    EXPECT_EQ(packet_counts[kUdpKey], 1);
   }
 }
 

@@ -1,15 +1,13 @@
 // What the live source reports for a VXLAN tunnel that is mapped to `external`.
-#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
-#include <set>
 #include <utility>
 #include <vector>
 
 #include "common/flow/tunnel_protocols.h"
 #include "common/protocol/translated_prefixes.h"
-#include "router/live/local_servers.h"
+#include "router/live/local_sockets.h"
 #include "router/live/tunnel_tracker.h"
 #include "tests/router/live/live_fixture.h"
 
@@ -202,40 +200,68 @@ TEST_P(LiveTunnel, TakesNoDelayedReplyToAMasqueradedClientForAnOuterPacket) {
   }
 }
 
-// Expected to fail for the client: the socket of a tunnel looks like any other of the router's own.
-TEST_P(LiveTunnel, ListsThePortOfAnAcceptedConnectionButMissesThatOfAClient) {
+TEST_P(LiveTunnel, ListsBothEndsOfAConnectionUntilItIsClosed) {
   run_ip("link set lo up");
   FileDescriptor server = open_server_socket(SOCK_STREAM, 443);
   ASSERT_EQ(listen(server.get(), 1), 0);
-  const FileDescriptor client = open_server_socket(SOCK_STREAM, 40000);
+  FileDescriptor client = open_server_socket(SOCK_STREAM, 40000);
   const sockaddr_in address{AF_INET, htons(443), {htonl(INADDR_LOOPBACK)}};
   ASSERT_EQ(connect(client.get(), reinterpret_cast<const sockaddr*>(&address), sizeof(address)), 0);
-  const FileDescriptor connection(accept4(server.get(), nullptr, nullptr, SOCK_CLOEXEC));
+  FileDescriptor connection(accept4(server.get(), nullptr, nullptr, SOCK_CLOEXEC));
   server = FileDescriptor(-1);
-  EXPECT_TRUE(list_server_ports().contains({IPPROTO_TCP, 443}));
-  const bool has_client_port = list_server_ports().contains({IPPROTO_TCP, 40000});
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_client_port), "has_client_port");
+  const FlowKey key{.src_port = 443, .dst_port = 40000, .protocol = IPPROTO_TCP};
+  EXPECT_TRUE(LocalSockets().has_connection(key));
+  EXPECT_TRUE(LocalSockets().has_connection(reverse_flow_key(key)));
+  client = FileDescriptor(-1);
+  connection = FileDescriptor(-1);
+  EXPECT_FALSE(LocalSockets().has_connection(key));
 }
 
-// Expected to fail: the packet looks like a request of the router itself.
-TEST_P(LiveTunnel, MissesATunnelOnWhichAProgramOnlySends) {
+TEST_P(LiveTunnel, ReportsOnlyTheConnectionOfATcpClientAndUntilAnEpochAfterItsEnd) {
   use_ipv4();
-  const FileDescriptor server = open_server_socket(SOCK_DGRAM, 1194);
+  FileDescriptor client = open_server_socket(SOCK_STREAM | SOCK_NONBLOCK, 40000);
+  open_source();
+  const sockaddr_in peer{AF_INET, htons(2000), {htonl(0xC0000202)}};  // 192.0.2.2
+  ASSERT_EQ(connect(client.get(), reinterpret_cast<const sockaddr*>(&peer), sizeof(peer)), -1);
+  ASSERT_EQ(errno, EINPROGRESS);
+  read_records();
+  FlowKey key = make_key("192.0.2.1", "192.0.2.2", IPPROTO_TCP);
+  key.src_port = 40001;  // A masqueraded client of the same server.
+  EXPECT_FALSE(is_outer_key(key));
+  key.src_port = 40000;
+  for (Epoch epoch = 0; epoch < 5; ++epoch) {
+    if (epoch == 3) client = FileDescriptor(-1);
+    source_->take_uncertain_discards(epoch);
+    EXPECT_EQ(is_outer_key(key), epoch < 4) << epoch;
+    EXPECT_EQ(is_outer_key(reverse_flow_key(key)), epoch < 4) << epoch;
+  }
+}
+
+TEST_P(LiveTunnel, ReportsATunnelOnWhichAProgramOnlySends) {
+  use_ipv4();
+  FileDescriptor server = open_server_socket(SOCK_DGRAM, 1194);
   open_source();
   const sockaddr_in peer{AF_INET, htons(2000), {htonl(0xC0000202)}};  // 192.0.2.2
   ASSERT_EQ(sendto(server.get(), "a", 1, 0, reinterpret_cast<const sockaddr*>(&peer), sizeof(peer)),
             1);
   read_records();
   FlowKey key = make_key("192.0.2.1", "192.0.2.2");
+  EXPECT_FALSE(is_outer_key(key));
   key.src_port = 1194;
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_outer_key(key)), "is_outer_key");
+  for (const Epoch epoch : {0, 1}) source_->take_uncertain_discards(epoch);
+  EXPECT_TRUE(is_outer_key(key));
+  server = FileDescriptor(-1);
+  for (const Epoch epoch : {2, 3}) source_->take_uncertain_discards(epoch);
+  EXPECT_TRUE(source_->get_translated_prefixes()->is_empty());
 }
 
 TEST_P(LiveTunnel, ListsListeningTcpPortsForTheTunnelsThatProgramsHandle) {
   const FileDescriptor server = open_server_socket(SOCK_STREAM, 443);
   const FileDescriptor client = open_server_socket(SOCK_STREAM, 40000);
   ASSERT_EQ(listen(server.get(), 1), 0);
-  EXPECT_EQ(list_server_ports(), (std::set<std::pair<uint8_t, uint16_t>>{{IPPROTO_TCP, 443}}));
+  EXPECT_TRUE(LocalSockets().has_server({.dst_port = 443, .protocol = IPPROTO_TCP}));
+  EXPECT_FALSE(LocalSockets().has_server({.dst_port = 443, .protocol = IPPROTO_UDP}));
+  EXPECT_FALSE(LocalSockets().has_server({.dst_port = 40000, .protocol = IPPROTO_TCP}));
 }
 
 TEST_P(LiveTunnel, ReportsTheRemoteEndOfIpsecOnlyIfTheRouterConsumesItsPackets) {

@@ -7,11 +7,11 @@
 namespace flowstitch::router {
 namespace {
 
-InterfaceMap parse_map(std::string_view text) {
+InterfaceMap parse_map(std::string_view text, const std::vector<std::string>& names = {"a", "b"}) {
   const TemporaryDirectory directory;
   const std::string path = directory.get_path() + "/interfaces.csv";
   write_file(path, text);
-  return read_interface_map(path, {"a", "b"}, 0);
+  return read_interface_map(path, names, 0);
 }
 
 TEST(InterfaceMap, TheFirstMatchingRowOfTheRouterApplies) {
@@ -31,6 +31,15 @@ TEST(InterfaceMap, ExternalInterfacesMayShareAPort) {
   EXPECT_EQ(map.find_role("eth1").port, kNoPort);
   EXPECT_EQ(map.find_role("eth2").port, 1);
   expect_input_error([] { parse_map("interface,neighbor,port\neth0,b,acme\n"); }, "external");
+}
+
+TEST(InterfaceMap, AScrubberIsExternalUnlessARouterHasThatName) {
+  constexpr std::string_view kText = "interface,neighbor\neth0,scrubber\n";
+  using enum InterfaceRole::Kind;
+  EXPECT_EQ(parse_map(kText).find_role("eth0"),
+            (InterfaceRole{.kind = kCaptured, .is_scrubber = true}));
+  EXPECT_EQ(parse_map(kText, {"a", "scrubber"}).find_role("eth0"), (InterfaceRole{kCaptured, 1}));
+  EXPECT_EQ(parse_map("interface,neighbor,port\neth0,Scrubber,acme\n").find_role("eth0").port, 1);
 }
 
 TEST(InterfaceMap, InvalidMapsNameTheCause) {

@@ -1,4 +1,4 @@
-#include "router/live/local_servers.h"
+#include "router/live/local_sockets.h"
 
 #include <netinet/in.h>
 #include <netinet/tcp.h>
@@ -59,53 +59,56 @@ FlowKey decode_tuple(std::string_view tuple, FlowKey key) {
 
 }  // namespace
 
-std::set<std::pair<uint8_t, uint16_t>> list_server_ports() {
-  int min_client_port = 0;
-  int max_client_port = UINT16_MAX;
-  std::ifstream("/proc/sys/net/ipv4/ip_local_port_range") >> min_client_port >> max_client_port;
-  std::set<std::pair<uint8_t, uint16_t>> ports;
+LocalSockets::LocalSockets() {
+  // An end has the address, a colon and the port, in hexadecimal.
+  const auto parse_port = [](const std::string& end) {
+    return static_cast<uint16_t>(std::stoi(end.substr(end.find(':') + 1), nullptr, 16));
+  };
   for (const std::string table : {"udp", "udp6", "tcp", "tcp6"}) {
     const uint8_t protocol = table.starts_with("udp") ? IPPROTO_UDP : IPPROTO_TCP;
     std::ifstream file("/proc/thread-self/net/" + table);
     std::string line;
     std::getline(file, line);  // The column names.
-    // Listening sockets come first. A proxy can have far more connections than a check has time
-    // for.
-    constexpr int kMaxConnectionCount = 1024;
-    for (int connection_count = 0;
+    // Listening sockets come first.
+    for (size_t connection_count = 0;
          connection_count < kMaxConnectionCount && std::getline(file, line);) {
       std::string number;
-      std::string local_end;  // The address, a colon and the port, in hexadecimal.
+      std::string local_end;
       std::string remote_end;
       int state = 0;
       if (!(std::istringstream(line) >> number >> local_end >> remote_end >> std::hex >> state))
         break;
-      const int port = std::stoi(local_end.substr(local_end.find(':') + 1), nullptr, 16);
-      const bool is_connection = protocol == IPPROTO_TCP && state != TCP_LISTEN;
-      connection_count += is_connection;
-      if (!is_connection || port < min_client_port || port > max_client_port)
-        ports.emplace(protocol, port);
+      if (protocol == IPPROTO_UDP || state == TCP_LISTEN) {
+        server_ports_.emplace(protocol, parse_port(local_end));
+        continue;
+      }
+      ++connection_count;
+      if (state != TCP_TIME_WAIT)
+        connection_ports_.emplace(parse_port(local_end), parse_port(remote_end));
     }
   }
-  return ports;
 }
 
-LocalServers::LocalServers()
-    : addresses_(list_routable_addresses()), ports_(list_server_ports()), routes_(NETLINK_ROUTE) {
+bool LocalSockets::has_connection(const FlowKey& key) const {
+  return key.protocol == IPPROTO_TCP ? connection_ports_.contains({key.dst_port, key.src_port})
+                                     : has_server(key);
+}
+
+LocalDelivery::LocalDelivery() : addresses_(list_routable_addresses()), routes_(NETLINK_ROUTE) {
   // A request would load the modules of connection tracking.
   int connection_count = 0;
   std::ifstream("/proc/sys/net/netfilter/nf_conntrack_count") >> connection_count;
   if (connection_count > 0) connections_.emplace(NETLINK_NETFILTER);
 }
 
-bool LocalServers::receives_key(const FlowKey& key) {
+std::optional<FlowKey> LocalDelivery::find_delivered_key(const FlowKey& key) {
+  if (!has_local_destination(key)) return std::nullopt;
   const FlowKey delivered = translate_key(key);
-  return (key.protocol == IPPROTO_ESP || ports_.contains({key.protocol, delivered.dst_port})) &&
-         has_local_destination(key) && has_local_destination(delivered);
+  return has_local_destination(delivered) ? std::optional(delivered) : std::nullopt;
 }
 
 // The lookup omits the addresses of a VRF, and addresses_ omits `local` routes.
-bool LocalServers::has_local_destination(const FlowKey& key) {
+bool LocalDelivery::has_local_destination(const FlowKey& key) {
   const std::string address = encode_key_address(key.dst_addr, key.ip_version);
   if (std::ranges::binary_search(addresses_, address)) return true;
   bool is_local = false;
@@ -117,7 +120,7 @@ bool LocalServers::has_local_destination(const FlowKey& key) {
   return is_local;
 }
 
-FlowKey LocalServers::translate_key(const FlowKey& key) {
+FlowKey LocalDelivery::translate_key(const FlowKey& key) {
   FlowKey translated = key;
   if (!connections_) return translated;
   // The kernel finds a connection by the tuple of either direction.
