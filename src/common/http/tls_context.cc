@@ -1,9 +1,52 @@
 #include "common/http/tls_context.h"
 
+#include <mutex>
+
 #include "common/base/error.h"
 #include "common/base/file.h"
+#include "common/base/time.h"
 
 namespace flowstitch {
+namespace {
+
+struct CertificateClock {
+  std::mutex mutex;
+  std::function<int64_t()> read_time_us;
+};
+
+CertificateClock& get_certificate_clock() {
+  static auto* clock = new CertificateClock;  // Threads may use it while the process exits.
+  return *clock;
+}
+
+bool is_valid_by_certificate_clock(const X509* certificate) {
+  CertificateClock& clock = get_certificate_clock();
+  const std::scoped_lock lock(clock.mutex);
+  if (!clock.read_time_us) return false;
+  time_t seconds = clock.read_time_us() / kSecondUs;
+  return X509_cmp_time(X509_get0_notBefore(certificate), &seconds) < 0 &&
+         X509_cmp_time(X509_get0_notAfter(certificate), &seconds) > 0;
+}
+
+// OpenSSL calls it for each error in a chain, and continues its other checks if it returns 1.
+int handle_verification_result(int is_verified, X509_STORE_CTX* store) {
+  if (is_verified == 1) return 1;
+  const int error = X509_STORE_CTX_get_error(store);
+  if ((error != X509_V_ERR_CERT_NOT_YET_VALID && error != X509_V_ERR_CERT_HAS_EXPIRED) ||
+      !is_valid_by_certificate_clock(X509_STORE_CTX_get_current_cert(store))) {
+    return 0;
+  }
+  X509_STORE_CTX_set_error(store, X509_V_OK);
+  return 1;
+}
+
+}  // namespace
+
+void set_certificate_clock(std::function<int64_t()> read_time_us) {
+  CertificateClock& clock = get_certificate_clock();
+  const std::scoped_lock lock(clock.mutex);
+  clock.read_time_us = std::move(read_time_us);
+}
 
 asio::ssl::context load_tls_context(const TlsFiles& files) {
   asio::ssl::context context(asio::ssl::context::tls);
@@ -17,7 +60,8 @@ asio::ssl::context load_tls_context(const TlsFiles& files) {
   if (!files.authority_path.empty()) {
     context.add_certificate_authority(asio::buffer(read_file(files.authority_path)), error);
     check_loaded(files.authority_path);
-    context.set_verify_mode(asio::ssl::verify_peer | asio::ssl::verify_fail_if_no_peer_cert);
+    SSL_CTX_set_verify(context.native_handle(), SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT,
+                       handle_verification_result);
   }
   if (files.certificate_path.empty()) return context;
   context.use_certificate_chain(asio::buffer(read_file(files.certificate_path)), error);

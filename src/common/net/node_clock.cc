@@ -2,6 +2,7 @@
 
 #include "common/base/boot_id.h"
 #include "common/clock/clock_record.h"
+#include "common/http/tls_context.h"
 
 namespace flowstitch {
 namespace {
@@ -42,6 +43,8 @@ NodeClock::NodeClock(NodeRuntime& runtime, const Deployment& deployment, NodeId 
                   std::bind_front(write_clock_record, options.data_directory)},
                  *clock_, runtime.get_transport(), executor_) {
   runtime.set_clock([clock = clock_] { return clock->get_time_us(); });
+  set_certificate_clock(
+      [clock = clock_] { return std::max(clock->get_time_us(), clock->get_floor_us()); });
 }
 
 bool NodeClock::wait_for_admission(std::vector<StateMachine*> machines) {

@@ -12,8 +12,11 @@
 
 #include "common/base/error.h"
 #include "common/base/file.h"
+#include "common/clock/clock_record.h"
+#include "common/config/pem.h"
 #include "common/config/secrets.h"
 #include "common/http/tls_context.h"
+#include "common/net/node_clock.h"
 #include "common/net/worker_executor.h"
 #include "tests/support/temporary_directory.h"
 
@@ -194,6 +197,66 @@ TEST_F(NodeRuntimeTest, RejectsServerWithCertificateOfAnotherNode) {
   std::swap(swapped.collectors[0], swapped.collectors[1]);
   EchoServer server(swapped, {Role::kCollector, 1});
   EXPECT_FALSE(EchoClient(deployment_).request_echo("x", kSecondUs / 2));
+}
+
+// The collector's certificate is valid from day 10 to day 20 after the system time.
+class CertificateClockTest : public NodeRuntimeTest {
+ protected:
+  static constexpr int64_t kDayUs = 86'400 * kSecondUs;
+
+  void SetUp() override { write_certificate(deployment_, 10, 20); }
+  void TearDown() override { set_certificate_clock({}); }
+
+  // Replaces the collector's certificate with one that the authority of `issuer` signs.
+  void write_certificate(const Deployment& issuer, int first_day, int last_day) {
+    const std::string path = deployment_.get_tls_files(kCollector).certificate_path;
+    const Handle<X509> certificate = parse_certificate(read_file(path), path);
+    X509_time_adj_ex(X509_getm_notBefore(certificate.get()), first_day, 0, nullptr);
+    X509_time_adj_ex(X509_getm_notAfter(certificate.get()), last_day, 0, nullptr);
+    const Handle<EVP_PKEY> key = read_private_key(issuer.directory + "/authority/ca.key");
+    ASSERT_GT(X509_sign(certificate.get(), key.get(), EVP_sha256()), 0);
+    write_file(path, serialize_to_string("encode " + path, [&](BIO* stream) {
+                 return PEM_write_bio_X509(stream, certificate.get());
+               }));
+  }
+
+  // The router has booted, and its data directory has reached `floor_day`.
+  bool can_connect(int floor_day, int64_t timeout_us) {
+    const TemporaryDirectory data_directory;
+    pb::ClockRecord record;
+    record.set_format_version(kClockRecordFormatVersion);
+    record.set_time_us(read_clock_us() + floor_day * kDayUs);
+    write_clock_record(data_directory.get_path(), record);
+    NodeRuntime runtime(deployment_, kRouter, {});
+    const NodeClock clock(runtime, deployment_, kRouter,
+                          {.data_directory = data_directory.get_path()});
+    const EchoServer server(deployment_);
+    return EchoClient(deployment_).request_echo("x", timeout_us).has_value();
+  }
+};
+
+TEST_F(CertificateClockTest, ASystemClockBehindTheFloorIsolatesNoNode) {
+  EXPECT_TRUE(can_connect(15, 30 * kSecondUs));
+  EXPECT_FALSE(can_connect(5, kSecondUs / 2));
+  EXPECT_FALSE(can_connect(25, kSecondUs / 2));
+}
+
+TEST_F(CertificateClockTest, AnOldFloorDoesNotExtendACertificate) {
+  write_certificate(deployment_, -20, -10);
+  EXPECT_FALSE(can_connect(-15, kSecondUs / 2));
+}
+
+TEST_F(CertificateClockTest, ASystemClockAheadOfTheAdmittedTimeIsolatesNoNode) {
+  write_certificate(deployment_, -20, -10);
+  set_certificate_clock([] { return read_clock_us() - 15 * kDayUs; });
+  const EchoServer server(deployment_);
+  EXPECT_TRUE(EchoClient(deployment_).request_echo("x", 30 * kSecondUs));
+}
+
+TEST_F(CertificateClockTest, TheSignatureIsStillVerified) {
+  const TemporaryDirectory other_directory;
+  write_certificate(create_deployment(other_directory.get_path(), address_), 10, 20);
+  EXPECT_FALSE(can_connect(15, kSecondUs / 2));
 }
 
 TEST_F(NodeRuntimeTest, ATasksInputErrorEndsTheNodeAsARestartableFailure) {
