@@ -27,6 +27,18 @@ RecorderOptions make_recorder_options(const RouterOptions& options, const Packet
   return {sampler, options.timing, options.incarnation, options.recovery_directory};
 }
 
+// `reset-clock` leaves those of a crashed process. Exporting one would add the traffic of a wrong
+// time to that of the true epoch.
+void discard_future_epochs(const Timing& timing, int64_t now_us, std::vector<EpochState>& epochs) {
+  // An earlier process may have had a clock that was ahead, but agreed with this one.
+  const Epoch last_epoch = timing.get_epoch(now_us + kSecondUs + 2 * timing.clock_error_us);
+  for (; !epochs.empty() && epochs.back().checkpoint.epoch() > last_epoch; epochs.pop_back()) {
+    log_warning("discarding epoch {} of the previous process, because it has not begun",
+                epochs.back().checkpoint.epoch());
+    epochs.back().files.remove_all();
+  }
+}
+
 }  // namespace
 
 Router::Router(const RouterOptions& options, RouterEnvironment environment, int64_t now_us)
@@ -53,6 +65,7 @@ Router::Router(const RouterOptions& options, RouterEnvironment environment, int6
 void Router::recover_and_start(int64_t now_us) {
   const Epoch epoch = options_.timing.get_epoch(now_us);
   std::vector<EpochState> recovered = recover_epochs(options_.timing, options_.recovery_directory);
+  discard_future_epochs(options_.timing, now_us, recovered);
   std::optional<RouterAssignment> assignment;
   if (!recovered.empty()) assignment = restore_assignment(recovered.back(), epoch);
   const NumberedHashKey key = assignment ? assignment->get_key(epoch) : get_newest_key(hash_keys_);

@@ -58,6 +58,19 @@ TEST_F(RouterTest, ContinuesTheRecordsOfACrashedProcessWithItsVersionsAndHashKey
   for (const FlowRecord& record : get_records(0)) EXPECT_EQ(record.sum_parts().packets, 2);
 }
 
+TEST_F(RouterTest, AfterAResetOfTheClockTheFutureEpochOfACrashedProcessIsNotExported) {
+  start_router(8000, {});
+  send_versions(8000, {{1, get_all_hashes()}});
+  add_packets({8100}, 70);
+  run_tick(9000);
+  source_ = {};
+  start_router(1000, {});
+  send_versions(1000, {{1, get_all_hashes()}});
+  for (const int64_t time_ms : {4100, 8100, 12'100}) run_tick(time_ms);
+  ASSERT_EQ(epochs_.size(), 3);
+  for (size_t index = 0; index < epochs_.size(); ++index) EXPECT_TRUE(get_records(index).empty());
+}
+
 TEST_F(RouterTest, ExportsACrashedTableWithAnotherBudgetAndGetsOnlyTheRest) {
   send_versions(0, {{1, get_all_hashes()}});
   add_packets({100}, 70);
