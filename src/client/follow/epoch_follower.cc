@@ -147,10 +147,22 @@ void EpochFollower::poll_epochs(int64_t now_us, const EpochHandler& handle_epoch
   if (has_reopened) poll_epochs(now_us, handle_epoch);
 }
 
+EpochRange EpochFollower::find_logged_range(const EpochRevision& epoch) const {
+  const int64_t epoch_us = std::max<int64_t>(epoch.get_end_us() - epoch.start_us, 1);
+  EpochRange range{epoch.epoch, epoch.epoch};
+  for (const int64_t start_us : state_.list_logged_starts_us()) {
+    if (start_us + epoch_us < served_start_us_.value_or(0)) continue;
+    const Epoch logged = epoch.epoch + (start_us - epoch.start_us) / epoch_us;
+    range = {std::min(range.first, logged), std::max(range.last, logged)};
+  }
+  return range;
+}
+
 // Saves which records are about to be output.
 void EpochFollower::save_recording(const EpochRevision& epoch) {
-  // An export also reads the log of the next epoch.
-  const EpochListing listing = list_recordings(source_, {epoch.epoch, epoch.epoch + 1});
+  // An export also reads the logs of later epochs.
+  const EpochListing listing =
+      list_recordings(source_, {epoch.epoch, find_logged_range(epoch).last});
   reopen_replaced_epochs(listing);
   const auto entry = std::ranges::find(listing.epochs, epoch.epoch, &EpochRevision::epoch);
   if (entry == listing.epochs.end() || entry->recording_ids.empty()) return;
@@ -184,7 +196,8 @@ bool EpochFollower::reopen_replaced_epochs(const EpochListing& listing) {
 }
 
 // A late object revises its own epoch and the next one, and can move packets between the two. An
-// epoch therefore stays open until both neighbors are complete and processed.
+// epoch therefore stays open until both neighbors are complete and processed. One with an excess
+// stays open for the whole window, because any other epoch's growth may repeat those packets.
 void EpochFollower::finalize_complete_epochs(const std::vector<EpochRevision>& epochs) {
   const auto is_processed = [&](const EpochRevision& epoch) {
     return state_.is_final(epoch.start_us) ||
@@ -193,7 +206,8 @@ void EpochFollower::finalize_complete_epochs(const std::vector<EpochRevision>& e
   for (const EpochRevision& epoch : std::span(epochs).first(epochs.size() - 1)) {
     if (!is_processed(epoch)) return;
     const EpochRange range{epoch.epoch - 1, epoch.epoch + 1};
-    if (!state_.is_final(epoch.start_us) && source_.is_complete(range) &&
+    if (!state_.is_final(epoch.start_us) && !state_.has_excess(epoch.start_us) &&
+        source_.is_complete(range) &&
         std::ranges::all_of(source_.list_epochs(make_period_request(range)).epochs, is_processed)) {
       state_.finalize_epoch(epoch.start_us);
     }

@@ -30,6 +30,8 @@ class EpochFollower {
   // Polls once or, if continuous, every second. Throws InterruptedError after a stop signal.
   void follow_epochs(const EpochHandler& handle_epoch);
   void poll_epochs(int64_t now_us, const EpochHandler& handle_epoch);
+  // From the first to the last served epoch that has a log, and at least `epoch`.
+  EpochRange find_logged_range(const EpochRevision& epoch) const;
 
  private:
   int64_t resolve_period_start_us() const;

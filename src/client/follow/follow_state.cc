@@ -73,9 +73,12 @@ bool FollowState::has_unfinished_epoch() const {
   return std::ranges::any_of(revisions_, [](const auto& entry) { return entry.second.empty(); });
 }
 
-bool FollowState::has_log_before(int64_t start_us) const {
-  const auto next = revisions_.lower_bound(start_us);
-  return next != revisions_.begin() && has_log(std::prev(next)->first);
+std::vector<int64_t> FollowState::list_logged_starts_us() const {
+  std::vector<int64_t> starts_us;
+  for (const auto& [start_us, revision] : revisions_) {
+    if (revision != kFinalRevision && has_log(start_us)) starts_us.push_back(start_us);
+  }
+  return starts_us;
 }
 
 std::optional<int64_t> FollowState::find_last_output_start_us() const {
@@ -104,6 +107,14 @@ std::string FollowState::get_log_path(int64_t start_us) const {
 bool FollowState::has_log(int64_t start_us) const {
   return directory_.empty() ? memory_logs_.contains(start_us)
                             : std::filesystem::exists(get_log_path(start_us));
+}
+
+std::string FollowState::get_excess_path(int64_t start_us) const {
+  return fmt::format("{}/lowered-{}.csv", directory_, start_us);
+}
+
+bool FollowState::has_excess(int64_t start_us) const {
+  return !directory_.empty() && std::filesystem::exists(get_excess_path(start_us));
 }
 
 std::string FollowState::read_log(int64_t start_us) const {

@@ -35,7 +35,8 @@ class FollowState {
   bool has_unfinished_epoch() const;
   // False if the constructor has created the state.
   bool is_resumed() const { return is_resumed_; }
-  bool has_log_before(int64_t start_us) const;
+  // The starts of the epochs that have a log, ascending.
+  std::vector<int64_t> list_logged_starts_us() const;
   // The start of the last epoch that was output, or at least finalized.
   std::optional<int64_t> find_last_output_start_us() const;
   // Saves that the period starts no later than `from_us`. Call it only before any output.
@@ -54,6 +55,9 @@ class FollowState {
   // Until it is final, an epoch can have a log of what the command has output for it.
   std::string get_log_path(int64_t start_us) const;
   bool has_log(int64_t start_us) const;
+  // The list of an export's counters that exceed the epoch's rows. It is absent if there are none.
+  std::string get_excess_path(int64_t start_us) const;
+  bool has_excess(int64_t start_us) const;
   std::string read_log(int64_t start_us) const;
   void replace_log(int64_t start_us, std::string_view content);
 

@@ -14,7 +14,7 @@ namespace {
 constexpr int64_t kTemplateIntervalUs = kSecondUs;
 // A reservation takes four syncs, and after a power loss its rows are doubtful.
 constexpr size_t kReservedRowCount = 32'768;
-// Each full queue costs one request for the revisions of the neighboring epochs. The queue starts
+// Each full queue costs one request for the revisions of the logged epochs. The queue starts
 // small, so that the first rows leave early, and doubles.
 constexpr size_t kMaxQueuedRowCount = 16 * kReservedRowCount;
 
@@ -51,7 +51,8 @@ void Exporter::export_epoch(Epoch epoch) {
   log_info("exported {} records of epoch {}", std::exchange(record_count_, 0), epoch);
 }
 
-void Exporter::export_growth(const FollowState& state, const EpochRevision& epoch) {
+void Exporter::export_growth(const FollowState& state, const EpochRevision& epoch,
+                             const EpochRange& logged_range) {
   std::erase_if(excesses_, [&](const auto& entry) { return state.is_final(entry.first); });
   ExportLog log(state.get_log_path(epoch.start_us));
   FlowVolumes exported = log.read_volumes();
@@ -59,10 +60,9 @@ void Exporter::export_growth(const FollowState& state, const EpochRevision& epoc
   size_t queue_capacity = kReservedRowCount;
   const auto send_queued_rows = [&] {
     // Listed after the rows were read, so that these revisions reflect every object that they do.
-    const Epoch first = epoch.epoch - (state.has_log_before(epoch.start_us) ? 1 : 0);
-    const EpochListing listing = source_.list_epochs(make_period_request({first, epoch.epoch + 1}));
-    for (const EpochRevision& neighbor : listing.epochs) {
-      if (neighbor.epoch != epoch.epoch) withhold_excess(state, neighbor, log, queued_rows);
+    const EpochListing listing = source_.list_epochs(make_period_request(logged_range));
+    for (const EpochRevision& other : listing.epochs) {
+      if (other.epoch != epoch.epoch) withhold_excess(state, other, log, queued_rows);
     }
     send_reserved_rows(state, epoch.start_us, log, queued_rows);
     queued_rows.clear();
@@ -83,8 +83,9 @@ void Exporter::export_growth(const FollowState& state, const EpochRevision& epoc
 
 void Exporter::follow_epochs(FollowState& state, const FollowOptions& options) {
   try {
-    EpochFollower(source_, state, options).follow_epochs([&](const EpochRevision& epoch) {
-      export_growth(state, epoch);
+    EpochFollower follower(source_, state, options);
+    follower.follow_epochs([&](const EpochRevision& epoch) {
+      export_growth(state, epoch, follower.find_logged_range(epoch));
     });
   } catch (const Error&) {
     confirm_recent_rows(state);
@@ -137,20 +138,24 @@ void Exporter::report_excess(const FollowState& state, int64_t start_us) const {
   report_lowered_rows(state, start_us, rows);
 }
 
-// A late record can move packets that were exported with `neighbor` into the epoch of `rows`.
-// IPFIX cannot lower a counter, so they move between the two logs instead of being sent again.
-void Exporter::withhold_excess(const FollowState& state, const EpochRevision& neighbor,
-                               ExportLog& log, std::vector<FlowRow>& rows) {
-  if (!state.has_log(neighbor.start_us)) return;
-  ExportLog neighbor_log(state.get_log_path(neighbor.start_us));
-  Excess& excess = excesses_[neighbor.start_us];
-  if (excess.revision != neighbor.revision) {
-    FlowVolumes volumes = neighbor_log.read_volumes();
-    source_.read_flows(neighbor.epoch, [&](std::span<const FlowRow> neighbor_rows) {
-      for (FlowRow row : neighbor_rows) subtract_common_volume(row, volumes);
+// A late record can move packets across any epoch boundary, and IPFIX cannot lower a counter. So a
+// flow grows only once no epoch has an excess of it, which keeps its sent total within a sum of
+// rows. The withheld volume moves between the two logs.
+void Exporter::withhold_excess(const FollowState& state, const EpochRevision& other, ExportLog& log,
+                               std::vector<FlowRow>& rows) {
+  if (!state.has_log(other.start_us)) return;
+  if (!state.is_unprocessed(other.start_us, other.revision) && !state.has_excess(other.start_us))
+    return;
+  ExportLog other_log(state.get_log_path(other.start_us));
+  Excess& excess = excesses_[other.start_us];
+  if (excess.revision != other.revision) {
+    FlowVolumes volumes = other_log.read_volumes();
+    source_.read_flows(other.epoch, [&](std::span<const FlowRow> other_rows) {
+      for (FlowRow row : other_rows) subtract_common_volume(row, volumes);
     });
-    update_excess(state, neighbor, std::move(volumes));
+    update_excess(state, other, std::move(volumes));
   }
+  if (excess.volumes.empty()) return;
   std::vector<LogEntry> entries;
   FlowVolume total;
   for (FlowRow& row : rows) {
@@ -161,14 +166,14 @@ void Exporter::withhold_excess(const FollowState& state, const EpochRevision& ne
   if (entries.empty()) return;
   std::erase_if(rows, has_no_counters);
   log_warning("withheld {} packets and {} bytes of {} flows, which were exported with epoch {}",
-              total.packets, total.bytes, entries.size(), neighbor.epoch);
+              total.packets, total.bytes, entries.size(), other.epoch);
   // In this order, a crash can only withhold too much.
   log.append_entries(entries);
   log.sync_file();
   for (LogEntry& entry : entries) entry = {entry.key_hash, -entry.packets, -entry.bytes};
-  neighbor_log.append_entries(entries);
-  neighbor_log.sync_file();
-  report_excess(state, neighbor.start_us);
+  other_log.append_entries(entries);
+  other_log.sync_file();
+  report_excess(state, other.start_us);
 }
 
 void Exporter::send_reserved_rows(const FollowState& state, int64_t start_us, ExportLog& log,

@@ -22,7 +22,9 @@ class Exporter {
 
   void export_epoch(Epoch epoch);
   // Sends only what the logs in `state` do not list, and adds that to the epoch's log.
-  void export_growth(const FollowState& state, const EpochRevision& epoch);
+  // `logged_range` is from EpochFollower::find_logged_range.
+  void export_growth(const FollowState& state, const EpochRevision& epoch,
+                     const EpochRange& logged_range);
   // Runs the session. However it ends, the last rows are confirmed or listed in `state`.
   void follow_epochs(FollowState& state, const FollowOptions& options);
 
@@ -37,7 +39,7 @@ class Exporter {
   void confirm_recent_rows(const FollowState& state);
   void update_excess(const FollowState& state, const EpochRevision& epoch, FlowVolumes volumes);
   void report_excess(const FollowState& state, int64_t start_us) const;
-  void withhold_excess(const FollowState& state, const EpochRevision& neighbor, ExportLog& log,
+  void withhold_excess(const FollowState& state, const EpochRevision& other, ExportLog& log,
                        std::vector<FlowRow>& rows);
   void send_reserved_rows(const FollowState& state, int64_t start_us, ExportLog& log,
                           std::span<const FlowRow> rows);

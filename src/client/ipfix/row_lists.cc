@@ -44,7 +44,7 @@ void report_doubtful_rows(const FollowState& state, int64_t start_us, uint64_t e
 
 void report_lowered_rows(const FollowState& state, int64_t start_us,
                          std::span<const FlowRow> rows) {
-  const std::string path = fmt::format("{}/lowered-{}.csv", state.get_directory(), start_us);
+  const std::string path = state.get_excess_path(start_us);
   if (rows.empty()) {
     std::filesystem::remove(path);
     return;

@@ -7,12 +7,14 @@
 #include <algorithm>
 #include <array>
 #include <functional>
+#include <random>
 #include <sstream>
 #include <utility>
 
 #include "client/follow/epoch_follower.h"
 #include "client/follow/stop_signal.h"
 #include "client/ipfix/reservation.h"
+#include "collector/merge/part_selector.h"
 #include "common/base/boot_id.h"
 #include "common/base/file.h"
 #include "tests/support/temporary_directory.h"
@@ -168,8 +170,9 @@ class ExporterTest : public testing::Test, public EpochSource, public Destinatio
     revision_ = revision;
     Exporter exporter(*this, *this, 1);
     const FollowOptions options{.revision_window_minutes = 0};
-    EpochFollower(*this, state, options).poll_epochs(final_before_us, [&](const auto& epoch) {
-      exporter.export_growth(state, epoch);
+    EpochFollower follower(*this, state, options);
+    follower.poll_epochs(final_before_us, [&](const auto& epoch) {
+      exporter.export_growth(state, epoch, follower.find_logged_range(epoch));
     });
   }
 
@@ -302,6 +305,128 @@ TEST_F(ExporterTest, BytesThatMoveBetweenEpochsAreExportedOnce) {
   export_revision("c");
   EXPECT_EQ(received_[1], 625);
   EXPECT_EQ(read_listed_rows("lowered"), BytesByPort());
+}
+
+// The rows come from merge's own selection among the records of two routers on one path. The first
+// router uploads its epochs late.
+class LateRouterExportTest : public ExporterTest {
+ protected:
+  static constexpr Timing kTiming{.epoch_us = 1000, .clock_error_us = 20, .path_delay_us = 40};
+  static constexpr Epoch kEpochCount = 6;
+  static constexpr uint16_t kFlowCount = 3000;
+
+  LateRouterExportTest() {
+    for (uint16_t port = 0; port < kFlowCount; ++port) add_flow(port);
+  }
+
+  int64_t draw_integer(int64_t min, int64_t max) {
+    return std::uniform_int_distribution(min, max)(random_);
+  }
+
+  // Each packet has one byte.
+  void add_flow(uint16_t port) {
+    std::vector<int64_t> times_us(draw_integer(5, 200));
+    for (int64_t& time_us : times_us)
+      time_us = kTiming.get_start_us(kEpoch) + draw_integer(100, kEpochCount * 1000 - 100);
+    std::ranges::sort(times_us);
+    true_bytes_[port] = times_us.size();
+    for (const RouterId router : {0, 1}) {
+      const int64_t offset_us = draw_integer(-20, 20) + router * draw_integer(0, 40);
+      const auto ttl = static_cast<uint8_t>(61 - router);
+      bool is_recording = true;
+      bool starts_part = true;
+      for (const int64_t true_us : times_us) {
+        if (draw_integer(0, is_recording ? 60 : 15) == 0) is_recording = !is_recording;
+        starts_part |= !is_recording || draw_integer(0, 10) == 0;
+        if (!is_recording) continue;
+        const int64_t time_us = true_us + offset_us;
+        auto& parts = parts_[{kTiming.get_epoch(time_us), port}];
+        if (std::exchange(starts_part, false) || parts.empty() ||
+            parts.back().context.router != router) {
+          parts.push_back({{{0, 0, time_us, time_us}, {ttl, ttl}}, {.router = router}});
+        }
+        parts.back().packets = ++parts.back().bytes;
+        parts.back().last_us = time_us;
+      }
+    }
+  }
+
+  std::vector<collector::MergePart> list_saved_parts(Epoch epoch, uint16_t port) {
+    std::vector<collector::MergePart> parts = parts_[{epoch, port}];
+    std::erase_if(parts, [&](const auto& part) {
+      return part.context.router == 0 && epoch >= first_late_epoch_;
+    });
+    return parts;
+  }
+
+  uint64_t merge_flow(Epoch epoch, uint16_t port) {
+    auto parts = list_saved_parts(epoch, port);
+    auto previous_parts = list_saved_parts(epoch - 1, port);
+    collector::PartSelector(kTiming, epoch).select_parts(parts, previous_parts);
+    uint64_t bytes = 0;
+    for (const auto& part : parts) bytes += part.is_counted ? part.bytes : 0;
+    return bytes;
+  }
+
+  EpochListing list_epochs(const ApiRequest& period) override {
+    const Epoch first = period.get_integer("epoch", 0, INT32_MAX).value_or(kEpoch);
+    const Epoch end = first + period.get_integer("epoch_count", 0, INT32_MAX).value_or(kEpochCount);
+    EpochListing listing;
+    for (Epoch epoch = std::max(first, kEpoch); epoch < std::min(end, kEpoch + kEpochCount);
+         ++epoch)
+      listing.epochs.push_back({epoch, kTiming.get_start_us(epoch),
+                                std::to_string(std::min(first_late_epoch_, epoch + 1)), 1,
+                                recording_ids_});
+    return listing;
+  }
+
+  void read_flows(Epoch epoch, const FlowRowHandler& handle_rows) override {
+    std::vector<FlowRow> rows;
+    for (uint16_t port = 0; port < kFlowCount; ++port) {
+      FlowRow& row = rows.emplace_back(make_row(port, merge_flow(epoch, port)));
+      row.counters.packets = row.counters.bytes;
+      uint64_t& previous_bytes = previous_bytes_[{epoch, port}];
+      lowered_row_count_ +=
+          row.counters.bytes < std::exchange(previous_bytes, row.counters.bytes) ? 1 : 0;
+    }
+    handle_rows(rows);
+  }
+
+  void expect_no_excess_over_truth() {
+    export_revision("");
+    for (const auto& [port, bytes] : received_)
+      EXPECT_LE(bytes, true_bytes_[port]) << "port " << port << ", " << first_late_epoch_;
+  }
+
+  void expect_all_rows_were_received() {
+    EXPECT_GT(lowered_row_count_, 100);
+    for (uint16_t port = 0; port < kFlowCount; ++port) {
+      uint64_t merged_bytes = 0;
+      for (Epoch index = 0; index < kEpochCount; ++index)
+        merged_bytes += merge_flow(kEpoch + index, port);
+      EXPECT_GE(received_[port], merged_bytes) << "port " << port;
+    }
+  }
+
+  std::mt19937 random_{1};
+  std::map<std::pair<Epoch, uint16_t>, std::vector<collector::MergePart>> parts_;
+  std::map<std::pair<Epoch, uint16_t>, uint64_t> previous_bytes_;
+  BytesByPort true_bytes_;
+  Epoch first_late_epoch_ = kEpoch;
+  size_t lowered_row_count_ = 0;
+};
+
+TEST_F(LateRouterExportTest, NeverExceedsTheTruthIfTheEpochsArriveOneByOne) {
+  for (; first_late_epoch_ <= kEpoch + kEpochCount; ++first_late_epoch_)
+    expect_no_excess_over_truth();
+  expect_all_rows_were_received();
+}
+
+TEST_F(LateRouterExportTest, NeverExceedsTheTruthIfTheEpochsArriveAtOnce) {
+  expect_no_excess_over_truth();
+  first_late_epoch_ = kEpoch + kEpochCount;
+  expect_no_excess_over_truth();
+  expect_all_rows_were_received();
 }
 
 // The receiver's counters are an expected failure, because no IPFIX message lowers one.
