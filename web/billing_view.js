@@ -1,6 +1,7 @@
 import {fetchBills, fetchCsv, fetchJson} from './api.js';
+import {initializeClosedPeriods, refreshClosedPeriods} from './closed_periods.js';
 import {createDownloadButton} from './controls.js';
-import {createElement, createMarker, createNote, createScrollArea, createTable, fillControls, getControl, getElement} from './dom.js';
+import {createElement, createMarker, createNote, createTable, fillControls, fitTable, getControl, getElement} from './dom.js';
 import {makeSelectable} from './focus.js';
 import * as format from './format.js';
 import {createPager, PAGE_SIZE, slicePage} from './pager.js';
@@ -12,14 +13,15 @@ import {amendState, BILL_EPOCH_IDS, getState, getStates, updateState} from './st
 const INTERVAL_US = 300e6;
 const PAGE_STATE = 'bill_page';
 const HEADINGS = [
-  'Customer', 'Basis', 'Billable rate', '95th in', '95th out', '95th sum', 'Bytes in', 'Bytes out',
-  'Unproven', 'Flow coverage', 'Byte coverage', 'Lower bound', 'Missing epochs'
+  'Customer', 'Basis', 'Billable rate', 'Flow coverage', 'Byte coverage', 'Lower bound',
+  'Missing epochs', '95th in', '95th out', '95th sum', 'Bytes in', 'Bytes out', 'Unproven'
 ];
 
 const chartPanel = new Panel({'bill-chart': createBillChart});
 const billPanel = new Panel({bills: createBillTable}, [chartPanel]);
 
 export function initializeBillingView() {
+  initializeClosedPeriods();
   const input = getControl('customer_filter');
   input.addEventListener('input', () => {
     amendState({customer_filter: input.value});
@@ -39,6 +41,7 @@ export async function refreshBillingView() {
   fillControls(getStates('customer_filter'));
   billPanel.setSelection(getSelection());
   await billPanel.loadData(fetchStatement);
+  refreshClosedPeriods(billPanel.data?.period);
   if (billPanel.data !== null) loadBillChart(billPanel.data);
 }
 
@@ -119,7 +122,7 @@ function createBillTable(statement) {
   }
   const matchingBills = filterBills(allBills);
   const bills = slicePage(matchingBills, PAGE_STATE);
-  const table = createTable(HEADINGS, bills.map(listBillCells), [2, 3, 4, 5, 6, 7, 8, 12]);
+  const table = createTable(HEADINGS, bills.map(listBillCells), [2, 6, 7, 8, 9, 10, 11, 12]);
   const keys = bills.map(({customer, basis}) => `${basis} ${customer}`);
   makeSelectable([...table.tBodies[0].rows], keys, bills.findIndex(isSelected), (index) => {
     updateState(getBillState(bills[index]));
@@ -131,19 +134,38 @@ function createBillTable(statement) {
     return file;
   };
   pager.append(createDownloadButton('Download all bills as CSV', 'bills.csv', fetchFile));
-  const suffix = allBills[0].is_closed ? ', closed' : '';
-  return [createNote(format.formatTimeRange(period) + suffix), pager, createScrollArea(table)];
+  const suffix = allBills[0].is_closed ? ', closed' : ', open: these figures may still change';
+  return [createNote(format.formatTimeRange(period) + suffix), pager, fitTable(table)];
 }
 
 /** @param {Usage} usage */
-function describeOmittedEpochs({byte_coverage: coverage, unmeasured_epoch_count: count}) {
-  if (coverage === null || count === 0) return '';
+function describeOmittedEpochs({unmeasured_epoch_count: count}) {
+  if (!count) return '';
   return ` (${format.formatCount(count)} ${count === 1 ? 'epoch' : 'epochs'} not measured)`;
 }
 
+/**
+ * The share in the measured epochs, which describeOmittedEpochs qualifies.
+ * @param {Usage} usage
+ */
+function getByteCoverage(usage) {
+  return usage.byte_coverage ?? usage.partial_byte_coverage ?? null;
+}
+
 /** @param {number|null} share */
-function createCoverageMarker(share, suffix = '') {
-  return createMarker(format.getCoverageClass(share), format.formatMeasurement(share) + suffix);
+function createCoverageMarker(share) {
+  return createMarker(format.getCoverageClass(share), format.formatMeasurement(share));
+}
+
+/**
+ * A partial figure has no color, because it bounds nothing for the whole period.
+ * @param {Bill} bill
+ */
+function createByteCoverageCell(bill) {
+  const share = getByteCoverage(bill);
+  const colorClass = format.getCoverageClass(bill.byte_coverage);
+  const marker = createMarker(colorClass, share === null ? '–' : format.formatCoverage(share));
+  return createElement('span', 'qualified', marker, describeOmittedEpochs(bill));
 }
 
 /** @param {Bill} bill */
@@ -151,13 +173,13 @@ function listBillCells(bill) {
   return [
     bill.customer,
     bill.basis,
-    ...[bill.billable_bps, bill.inbound_p95_bps, bill.outbound_p95_bps, bill.sum_p95_bps].map(
-        format.formatRate),
-    ...[bill.inbound_bytes, bill.outbound_bytes, bill.unproven_bytes].map(format.formatBytes),
+    format.formatRate(bill.billable_bps),
     createCoverageMarker(bill.measured_flow_coverage),
-    createCoverageMarker(bill.byte_coverage, describeOmittedEpochs(bill)),
+    createByteCoverageCell(bill),
     createCoverageMarker(bill.min_coverage),
     format.formatCount(bill.missing_epoch_count),
+    ...[bill.inbound_p95_bps, bill.outbound_p95_bps, bill.sum_p95_bps].map(format.formatRate),
+    ...[bill.inbound_bytes, bill.outbound_bytes, bill.unproven_bytes].map(format.formatBytes),
   ];
 }
 
@@ -195,11 +217,12 @@ function createBillChart({statement, bill, query, intervals}) {
 /** @param {BillingInterval} interval */
 function convertToRatePoint(interval) {
   const startUs = 1000 * Date.parse(interval.start);
+  const coverage = {...interval, byte_coverage: getByteCoverage(interval)};
   return {
     start_us: startUs,
     end_us: startUs + INTERVAL_US,
     rates: [interval.inbound_bps, interval.outbound_bps],
-    note: format.formatCoverageFigures(interval, describeOmittedEpochs(interval)) +
+    note: format.formatCoverageFigures(coverage, describeOmittedEpochs(interval)) +
         (interval.is_partial ? ' Partial.' : ''),
   };
 }

@@ -4,7 +4,7 @@ import {fetchJson, getErrorMessage} from './api.js';
 import {createElement, getElement} from './dom.js';
 import {replaceContent} from './focus.js';
 import {formatTime} from './format.js';
-import {formatFragment, getPinnedEpoch} from './state.js';
+import {COVERAGE_EPOCH_IDS, formatFragment, getPinnedEpoch} from './state.js';
 
 const PROBE_TIMEOUT_MS = 4000;
 
@@ -54,7 +54,9 @@ function showBanner(content) {
 /** @param {Replica} replica */
 function createReplicaLink({collector, address}) {
   const link = createElement('a', '', `collector-${collector}`);
-  link.href = `https://${address}/${formatFragment({epoch: getPinnedEpoch()})}`;
+  // Without these pins, a live view stays live on the other collector.
+  const emptyPins = Object.fromEntries(COVERAGE_EPOCH_IDS.map((id) => [id, '']));
+  link.href = `https://${address}/${formatFragment({...emptyPins, epoch: getPinnedEpoch()})}`;
   link.dataset.key = address;
   return link;
 }

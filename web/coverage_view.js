@@ -8,7 +8,8 @@ import {createHeatMap} from './heat_map.js';
 import {createReplicaTable, createRollout, createUtilization} from './nodes.js';
 import {Panel} from './panel.js';
 import {createPathList, fetchPaths} from './paths.js';
-import {getPinnedEpoch, getState, getStates, setLiveEpoch, updateState} from './state.js';
+import {getPeriodParameters, keepPeriod} from './period.js';
+import {COVERAGE_EPOCH_IDS, getPinnedEpoch, getState, getStates, hasLinkedEpochs, setLiveEpoch, updateState} from './state.js';
 import {createTiles} from './tiles.js';
 import {createTimeline, getTimelinePointCount} from './timeline.js';
 
@@ -40,21 +41,37 @@ export function initializeCoverageView() {
 
 export async function refreshCoverageView() {
   const epoch = getPinnedEpoch();
-  const period = {...getStates('from', 'to'), points: String(getTimelinePointCount())};
   reportPanel.setSelection(epoch);
   pairPanel.renderIfStateChanged();
   pathPanel.setSelection([epoch, getStates(...PAIR_IDS)]);
-  periodPanel.setSelection(period);
+  periodPanel.setSelection(getPeriodSelection());
   renderControls();
   const revision = String(Date.now());
   loadStatus(revision);
-  periodPanel.loadData((signal) => fetchJson('coverage', period, {signal}), revision);
+  periodPanel.loadData(fetchPeriod, revision);
   await reportPanel.loadData((signal) => fetchReport(epoch, signal), revision);
   if (reportPanel.data === null) return;
   if (getPinnedEpoch() === '') setLiveEpoch(String(reportPanel.data.epoch));
   periodPanel.renderIfStateChanged();
   renderControls();
   loadEpochDetails(reportPanel.data);
+}
+
+/** The period advances with the time, unless it comes from a link. */
+function getPeriodSelection() {
+  const period = hasLinkedEpochs(COVERAGE_EPOCH_IDS) ? getPeriodParameters(COVERAGE_EPOCH_IDS) :
+                                                       getStates('from', 'to');
+  return {...period, points: String(getTimelinePointCount())};
+}
+
+/** @param {AbortSignal} signal */
+async function fetchPeriod(signal) {
+  const period = await fetchJson('coverage', getPeriodSelection(), {signal});
+  if (period.epoch_count > 0 && periodPanel.hasSelection(getPeriodSelection())) {
+    keepPeriod(COVERAGE_EPOCH_IDS, period);
+    periodPanel.amendSelection(getPeriodSelection());
+  }
+  return period;
 }
 
 export function loadStatus(revision = '') {

@@ -71,6 +71,28 @@ export function createScrollArea(...children) {
 }
 
 /**
+ * A scroll area that wraps the rows of `table` while they exceed its width, so that neither its
+ * edge nor another column hides a part of a value.
+ * @param {HTMLElement} table
+ */
+export function fitTable(table) {
+  const area = createScrollArea(table);
+  let fittedWidth = 0;
+  const observer = new ResizeObserver((_, self) => {
+    if (!area.isConnected) return self.disconnect();
+    if (area.offsetWidth === fittedWidth) return;
+    fittedWidth = area.offsetWidth;
+    // A change of size inside this callback would be reported as an observer loop.
+    requestAnimationFrame(() => {
+      table.classList.remove('wrapped');
+      table.classList.toggle('wrapped', area.scrollWidth > area.clientWidth);
+    });
+  });
+  observer.observe(area);
+  return area;
+}
+
+/**
  * @param {string[]} headings
  * @param {Content[][]} rows
  * @param {number[]} numberColumns The indexes of the right-aligned columns.
@@ -80,7 +102,9 @@ export function createTable(headings, rows, numberColumns = []) {
   const createRow = (tag, cells) => {
     const row = createElement('tr', '');
     for (const [index, cell] of cells.entries()) {
-      row.append(createElement(tag, numberColumns.includes(index) ? 'number' : '', cell));
+      const element = createElement(tag, numberColumns.includes(index) ? 'number' : '', cell);
+      element.dataset.heading = headings[index];
+      row.append(element);
     }
     return row;
   };

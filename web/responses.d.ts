@@ -165,6 +165,7 @@ interface Usage extends Coverage {
   outbound_bytes: number;
   missing_epoch_count: number;
   unmeasured_epoch_count: number;
+  partial_byte_coverage: number|null;
 }
 
 interface Bill extends Usage {
@@ -207,4 +208,5 @@ interface Responses {
   'matrix': Demand[];
   'links': LinkLoad[];
   'billing': Bill[]|BillingInterval[];
+  'billing/periods': EpochRange[];
 }

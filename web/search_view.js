@@ -1,6 +1,6 @@
 import {fetchCsv, fetchJson} from './api.js';
 import {createDownloadButton} from './controls.js';
-import {createElement, createNote, createScrollArea} from './dom.js';
+import {createElement, createNote, fitTable} from './dom.js';
 import {formatCause, formatPeriodCoverage, formatTimeRange} from './format.js';
 import {createPager, getPageOffset, PAGE_SIZE, slicePage} from './pager.js';
 import {Panel} from './panel.js';
@@ -66,7 +66,7 @@ function createSearchResult({request, result}) {
   pager.append(createDownloadButton('Download all rows as CSV', `${request.route}.csv`, fetchFile));
   const hasChart = request.parameters.interval && !request.parameters.group_by;
   const chart = hasChart ? createTimeSeriesChart(result) : [];
-  return [summary, ...chart, pager, createScrollArea(createResultTable(rows))];
+  return [summary, ...chart, pager, fitTable(createResultTable(rows))];
 }
 
 /**

@@ -18,7 +18,9 @@ export const FILE_KEY_IDS = FILE_IDS.map((id) => `${id}_key`);
 export const SEARCH_EPOCH_IDS = ['first_epoch', 'epoch_count'];
 export const BILL_EPOCH_IDS = ['bill_first_epoch', 'bill_epoch_count'];
 export const TRAFFIC_EPOCH_IDS = ['traffic_first_epoch', 'traffic_epoch_count'];
-export const VIEW_EPOCH_IDS = [SEARCH_EPOCH_IDS, BILL_EPOCH_IDS, TRAFFIC_EPOCH_IDS];
+export const COVERAGE_EPOCH_IDS = ['coverage_first_epoch', 'coverage_epoch_count'];
+export const VIEW_EPOCH_IDS =
+    [SEARCH_EPOCH_IDS, BILL_EPOCH_IDS, TRAFFIC_EPOCH_IDS, COVERAGE_EPOCH_IDS];
 
 function parseFragment() {
   return new URLSearchParams(location.hash.slice(1));

@@ -292,14 +292,24 @@ def test_result_with_an_open_epoch_is_marked(cluster, page, open_view):
     assert "Provisional" in page.get_text(RESULTS)
 
 
-@pytest.mark.parametrize("width", [1280, 1000, 900])
-def test_no_visible_byte_count_of_an_ipv6_row_is_cut(page, open_view, width):
+@pytest.mark.parametrize("width", [1280, 1000, 900, PHONE_WIDTH])
+@pytest.mark.parametrize("view", ["search", "billing"])
+def test_no_cell_is_cut_or_covered(page, open_view, tmp_path, view, width):
+    selector = RESULTS if view == "search" else "#bills"
+    is_hidden = """{
+        const box = element.getBoundingClientRect();
+        const next = element.nextElementSibling?.getBoundingClientRect();
+        return box.right > element.closest('.scroll').getBoundingClientRect().right + 1 ||
+            element.scrollWidth > element.clientWidth ||
+            (next?.top === box.top && next.left < box.right - 1);
+    }"""
     with page.emulate_phone(width):
-        open_view(view="search", address="::/0")
-        edges = "[element.getBoundingClientRect().left, element.getBoundingClientRect().right]"
-        [[_, area_end]] = page.evaluate_all(f"{RESULTS} .scroll", edges)
-        cells = page.evaluate_all(f"{RESULTS} td.number", edges)
-        assert cells and all(right <= area_end + 1 for _, right in cells)
+        open_view(view=view, address="::/0")
+        assert page.count_elements(f"{selector} td") > 0
+        wait_until(
+            lambda: not any(page.evaluate_all(f"{selector} td", is_hidden)), PAGE_TIMEOUT_SECONDS
+        )
+        page.browser.save_screenshot(str(tmp_path / "page.png"))
 
 
 def test_selected_path_survives_a_change_of_epoch(cluster, page, open_view):
@@ -404,6 +414,47 @@ def test_bill_shows_the_byte_coverage_of_its_whole_period(page, open_view, perio
     page.wait_for_text("#bills", "7 epochs")
     cells = [row["Byte coverage"] for row in page.read_table("#bills")]
     assert cells == ["25% (7 epochs not measured)"] * 2
+
+
+def test_bill_with_unmeasured_epochs_shows_the_partial_byte_coverage(page, open_view, period):
+    open_view()
+    figures = "byte_coverage: null, partial_byte_coverage: 0.75, unmeasured_epoch_count: 1"
+    modify_responses(page, "billing", f"rows => rows.map(row => ({{...row, {figures}}}))")
+    paste_link(page, view="billing", **period)
+    page.wait_for_text("#bills", "75%")
+    cells = [row["Byte coverage"] for row in page.read_table("#bills")]
+    assert cells == ["75% (1 epoch not measured)"] * 2
+
+
+def test_closed_period_is_chosen_from_a_list_and_an_open_one_is_labelled(cluster, page, open_view):
+    closed_epoch = cluster.first_epoch - 20
+    cluster.run_client("billing", "close", f"--epoch={closed_epoch}", "--allow-incomplete")
+    label = f"{format_epoch_start(cluster, -20)} to {format_epoch_start(cluster, -19)}"
+    open_view(view="billing")
+    assert ", open" in page.get_text("#bills > .note")
+    wait_until(lambda: label in page.evaluate_all("#closed-period option", "element.text"))
+    page.select_option("#closed-period", label)
+    page.wait_until_loaded()
+    assert f"bill_first_epoch={closed_epoch}&bill_epoch_count=1" in page.browser.current_url
+    assert page.evaluate_all("#closed-period", "element.value") == [label]
+
+
+def test_link_to_a_live_timeline_keeps_its_absolute_period(cluster, page, open_view):
+    def read_pinned_epochs():
+        state = dict(parse_qsl(page.browser.current_url.partition("#")[2]))
+        return int(state["coverage_first_epoch"]), int(state["coverage_epoch_count"])
+
+    open_view(to="", **{"from": "5m"})
+    url = page.browser.current_url
+    state = dict(parse_qsl(url.partition("#")[2]))
+    first, count = int(state["coverage_first_epoch"]), int(state["coverage_epoch_count"])
+    wait_until(lambda: read_pinned_epochs()[0] > first, PAGE_TIMEOUT_SECONDS)
+    page.open_url(url)
+    page.wait_until_loaded()
+    offsets = [first - cluster.first_epoch, first + count - cluster.first_epoch]
+    expected = [format_epoch_start(cluster, offset) for offset in offsets]
+    assert page.evaluate_all("#from, #to", "element.value") == expected
+    assert read_pinned_epochs() == (first, count)
 
 
 @pytest.mark.parametrize("selector", ["#bills", "#bill-chart"])

@@ -31,14 +31,20 @@ std::string format_short_count(uint64_t count) {
   return power == 0 ? std::to_string(count) : fmt::format("{:.3g}{}", value, " kMGTPE"[power]);
 }
 
-std::string format_short_coverage(const Json& share) {
-  return share.is_null() ? "-" : format_coverage(share.get<double>());
+// The byte coverage of the measured epochs, and the number of the others in parentheses.
+std::string format_short_coverage(const Json& share, uint64_t unmeasured_epoch_count) {
+  const std::string text = share.is_null() ? "-" : format_coverage(share.get<double>());
+  return unmeasured_epoch_count == 0 ? text : fmt::format("{} ({})", text, unmeasured_epoch_count);
 }
+
+constexpr const char* kUnmeasuredEpochsNote =
+    "A coverage omits the number of unmeasured epochs that follows it in parentheses.\n";
 
 ApiResponse format_bill_table(const Json& bills) {
   std::vector<TextRow> rows{
       {"customer", "basis", "inbound", "outbound", "unproven", "p95_bps", "sum_bps", "coverage"}};
   size_t incomplete_count = 0;
+  bool has_unmeasured_epoch = false;
   for (const Json& bill : bills) {
     TextRow& row = rows.emplace_back();
     for (const char* column : {"customer", "basis"})
@@ -46,10 +52,15 @@ ApiResponse format_bill_table(const Json& bills) {
     for (const char* column :
          {"inbound_bytes", "outbound_bytes", "unproven_bytes", "billable_bps", "sum_p95_bps"})
       row.push_back(format_short_count(bill.at(column).get<uint64_t>()));
-    row.push_back(format_short_coverage(bill.at("byte_coverage")));
+    // Bills that an earlier release closed may lack these fields.
+    const auto unmeasured_count = bill.value<uint64_t>("unmeasured_epoch_count", 0);
+    row.push_back(format_short_coverage(
+        bill.value("partial_byte_coverage", bill.at("byte_coverage")), unmeasured_count));
+    has_unmeasured_epoch |= unmeasured_count > 0;
     incomplete_count += bill.at("missing_epoch_count").get<uint64_t>() > 0 ? 1 : 0;
   }
   std::string table = format_text_table("<<>>>>>>", rows);
+  if (has_unmeasured_epoch) table += kUnmeasuredEpochsNote;
   if (incomplete_count > 0)
     table += fmt::format("{} of {} bills have missing epochs; --format csv shows all columns.\n",
                          incomplete_count, bills.size());
@@ -59,18 +70,23 @@ ApiResponse format_bill_table(const Json& bills) {
 ApiResponse format_interval_table(std::span<const Statement> statements) {
   std::vector<TextRow> rows{
       {"customer", "basis", "start", "seconds", "in_bps", "out_bps", "coverage"}};
+  bool has_unmeasured_epoch = false;
   for (const Statement& statement : statements) {
     for (const BillingInterval& interval : statement.intervals) {
       const Usage& usage = interval.usage;
+      const uint64_t unmeasured_count = usage.epoch_count - usage.byte_coverage.epoch_count;
+      has_unmeasured_epoch |= unmeasured_count > 0;
       rows.push_back({statement.account.customer, get_basis_name(statement.account.basis),
                       format_time(interval.start_us),
                       std::to_string(interval.recorded_us / kSecondUs),
                       format_short_count(interval.compute_inbound_rate()),
                       format_short_count(interval.compute_outbound_rate()),
-                      format_short_coverage(truncate_coverage(usage.get_byte_coverage()))});
+                      format_short_coverage(truncate_coverage(usage.byte_coverage.get_share()),
+                                            unmeasured_count)});
     }
   }
-  return {format_text_table("<<<>>>>", rows), "text/plain; charset=utf-8"};
+  return {format_text_table("<<<>>>>", rows) + (has_unmeasured_epoch ? kUnmeasuredEpochsNote : ""),
+          "text/plain; charset=utf-8"};
 }
 
 std::vector<std::string> list_bill_columns() {

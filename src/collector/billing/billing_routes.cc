@@ -126,6 +126,28 @@ ApiRoute make_close_route(const ApiContext& context, BillingService& service) {
       .is_bulk = true};
 }
 
+ApiRoute make_closed_periods_route(const ApiContext& context, BillingService& service) {
+  const auto handle = [&](const ApiRequest& request) {
+    const Timing& timing = context.deployment.timing;
+    TableWriter writer({"first_epoch", "epoch_count", "start_us", "end_us"},
+                       parse_table_format(request));
+    const auto registry = service.read_registry();
+    std::set<std::pair<Epoch, Epoch>, std::greater<>> ranges;
+    for (const pb::ClosedPeriod& period : registry->get_closed_periods())
+      ranges.emplace(period.first_epoch(), period.last_epoch());
+    for (const auto& [first, last] : ranges)
+      writer.add_row(
+          {first, last - first + 1, timing.get_start_us(first), timing.get_end_us(last)});
+    return writer.take_response();
+  };
+  return add_table_formats(
+      {.method = "GET",
+       .path = "/v1/billing/periods",
+       .summary = "The closed periods, latest first",
+       .handle = handle,
+       .response_description = "Rows of first_epoch, epoch_count, start_us and end_us"});
+}
+
 // The ports of `table` that this replica's manifests of the last few epochs do not list.
 std::set<std::string> list_unknown_ports(const ApiContext& context, const pb::Registration& table) {
   constexpr size_t kSearchedEpochCount = 3;
@@ -348,6 +370,7 @@ ApiRoutes make_billing_routes(const ApiContext& context, BillingService& service
   routes.push_back(make_register_route(context, service));
   routes.push_back(make_statement_route(context, service));
   routes.push_back(make_close_route(context, service));
+  routes.push_back(make_closed_periods_route(context, service));
   return routes;
 }
 

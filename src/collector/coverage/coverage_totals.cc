@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <iterator>
+#include <tuple>
 #include <utility>
 
 #include "collector/coverage/epoch_recordings.h"
@@ -145,9 +146,12 @@ CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_
     totals.flow_coverage_interval = {is_bounded ? flows->lower_limit : 0, flows->upper_limit};
     if (!is_bounded) totals.flow_coverage.reset();
   }
-  totals.worst_epoch = std::ranges::min_element(epochs, {}, [](const EpochFigures& epoch) {
-                         return std::pair(estimate_held_share(epoch), epoch.expected_coverage);
-                       })->epoch;
+  totals.worst_epoch =
+      std::ranges::min_element(epochs, {}, [](const EpochFigures& epoch) {
+        return std::tuple(estimate_held_share(epoch),
+                          std::min(epoch.min_listed_coverage, epoch.unlisted_path_coverage),
+                          epoch.expected_coverage);
+      })->epoch;
   return totals;
 }
 

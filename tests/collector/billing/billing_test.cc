@@ -203,6 +203,10 @@ TEST_F(BillingTest, StatesNoByteCoverageIfOneEpochIsUnmeasured) {
       send_request({"POST", "/v1/billing/close", {{"epoch", std::to_string(kFirstEpoch)}}}));
   EXPECT_LE(table.find('\n'), 80);
   EXPECT_NE(table.find(" 14G "), std::string::npos) << table;
+  EXPECT_NE(table.find(" 100% (1)\n"), std::string::npos) << table;
+  EXPECT_EQ(send_request({"GET", "/v1/billing/periods", {{"format", "csv"}}}),
+            fmt::format("first_epoch,epoch_count,start_us,end_us\n{},1,{},{}\n", kFirstEpoch,
+                        kTiming.get_start_us(kFirstEpoch), kTiming.get_end_us(kFirstEpoch)));
 }
 
 class LongEpochBillingTest : public BillingTest {

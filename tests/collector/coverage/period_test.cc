@@ -310,6 +310,23 @@ TEST(CoverageTotals, CountsEpochsInWhichNoRouterRecordedAsMissing) {
   EXPECT_EQ(sum_figures(epochs, 8).missing_epoch_count, 0);
 }
 
+TEST(CoverageTotals, TheWorstEpochHasTheLowestBoundIfMeasuredCoverageTies) {
+  std::vector<EpochFigures> epochs(3, EpochFigures(pb::CoverageSummary()));
+  for (Epoch index = 0; index < epochs.size(); ++index) {
+    EpochFigures& epoch = epochs[index];
+    epoch.epoch = index;
+    epoch.flow_coverage = {.flow_count = 100, .coverage = 1};
+    epoch.min_listed_coverage = epoch.unlisted_path_coverage = epoch.expected_coverage = 1;
+  }
+  epochs[0].min_listed_coverage = epochs[0].expected_coverage = 0.9;
+  epochs[1].min_listed_coverage = 0.5;
+  EXPECT_EQ(sum_figures(epochs, 3).worst_epoch, 1);
+  epochs[2].unlisted_path_coverage = 0.4;
+  EXPECT_EQ(sum_figures(epochs, 3).worst_epoch, 2);
+  epochs[0].flow_coverage = {.flow_count = 100, .coverage = 0.99};
+  EXPECT_EQ(sum_figures(epochs, 3).worst_epoch, 0);
+}
+
 TEST(CoverageTotals, WeightsEpochsByFlowsAndCountsUnreportedOnesAsMissing) {
   std::vector<EpochFigures> epochs(2, EpochFigures(pb::CoverageSummary()));
   epochs[0].flow_coverage = {.flow_count = 300, .coverage = 1, .lower_limit = 0.9};
