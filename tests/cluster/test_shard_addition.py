@@ -6,7 +6,14 @@ import tomllib
 from contextlib import ExitStack
 from pathlib import Path
 
-from cluster_support import PROGRAM, append_table, generate_scenario, run_flowstitch, start_cluster
+from cluster_support import (
+    PROGRAM,
+    append_table,
+    generate_scenario,
+    run_flowstitch,
+    start_cluster,
+    wait_until,
+)
 from collectors import find_free_ports, run_process
 
 EPOCH_COUNT = 5
@@ -78,3 +85,24 @@ def test_added_shard_takes_half_of_the_later_flows_and_no_answer_changes(tmp_pat
             f"--url=https://{new_collector['api_address']}",
         ]
         assert "ask a collector of shard 0" in run_flowstitch(*options, expected_status=1).stderr
+
+        period = {"epoch": cluster.first_epoch, "epoch_count": shard_epoch - cluster.first_epoch}
+        routes = ["flows", "records", "epochs", "coverage", "billing", "matrix", "links"]
+        requests = [(route, period) for route in routes]
+        requests.append(("flows", period | {"group_by": "protocol", "format": "json"}))
+        requests += [(route, {"epoch": shard_epoch - 1}) for route in ("report", "report/routers")]
+        table_path = tmp_path / "customers.csv"
+        start_seconds = cluster.description["start_us"] // 10**6
+        table_path.write_text(f"customer,prefix,from\nacme,0.0.0.0/0,{start_seconds}\n")
+        cluster.run_client("billing", "register", table_path)
+
+        def read_responses():
+            texts = (cluster.get_text(f"/v1/{route}", **query) for route, query in requests)
+            return [sorted(text.splitlines()) for text in texts]
+
+        # Only epochs that can expire make a request ask the other shards for their retention.
+        expirable_seconds = (shard_epoch + 3) * cluster.description["epoch_us"] / 1e6
+        wait_until(lambda: time.time() > expirable_seconds, 60)
+        expected_responses = read_responses()
+        stack.close()  # Stops the added shard.
+        assert read_responses() == expected_responses

@@ -55,8 +55,8 @@ class CoverageProvider {
   virtual PeriodCoverage get_available_coverage(const EpochRange& range) const {
     return get_period_coverage(range);
   }
-  // The first epoch from `first` on that no other shard has deleted.
-  virtual Epoch find_first_retained_epoch(Epoch first) const = 0;
+  // The first epoch from `range.first` on that no other shard of `range` has deleted.
+  virtual Epoch find_first_retained_epoch(const EpochRange& range) const = 0;
   // A provider without reports knows of none.
   virtual UndeliveredEpochs find_undelivered_epochs(
       EpochRange /*range*/, const BilledPortPredicate& /*has_billed_port*/) const {

@@ -197,7 +197,8 @@ PeriodCoverage ClusterCoverage::get_available_coverage(const EpochRange& range) 
 
 PeriodCoverage ClusterCoverage::read_coverage(const EpochRange& range, const MergeWait& wait,
                                               MissingReports missing_reports) const {
-  const Epoch first = find_first_retained_epoch(skip_expiring_epochs(context_, range.first));
+  const Epoch first = find_first_retained_epoch(
+      {skip_expiring_epochs(context_, range.first, std::nullopt, range.last), range.last});
   CoveragePeriod period = read_checked_period({first, range.last}, wait, missing_reports);
   periods_.mark_deployment_start(range.first, period);
   const CoverageTotals totals = period.sum_range(range);
@@ -222,7 +223,7 @@ PeriodCoverage ClusterCoverage::read_coverage(const EpochRange& range, const Mer
 
 UndeliveredEpochs ClusterCoverage::find_undelivered_epochs(
     EpochRange range, const BilledPortPredicate& has_billed_port) const {
-  range.first = find_first_unexpired_epoch(context_, range.first);
+  range.first = find_first_unexpired_epoch(context_, range.first, range.last);
   CoveragePeriod period = read_checked_period(range, {});
   if (period.get_pending_epoch_count() > 0 ||
       std::ranges::any_of(period.get_epochs(), &EpochFigures::is_provisional)) {
@@ -250,7 +251,7 @@ UndeliveredEpochs ClusterCoverage::find_undelivered_epochs(
   };
   // The oldest epochs may expire during this call.
   const auto has_expired = [&](Epoch epoch) {
-    return find_first_unexpired_epoch(context_, epoch) > epoch;
+    return find_first_unexpired_epoch(context_, epoch, range.last) > epoch;
   };
   UndeliveredEpochs undelivered;
   const auto is_retired = [&](RouterId router) {
@@ -304,8 +305,8 @@ CoveragePeriod ClusterCoverage::read_checked_period(const EpochRange& range, con
   return period;
 }
 
-Epoch ClusterCoverage::find_first_retained_epoch(Epoch first) const {
-  return collector::find_first_retained_epoch(context_, first);
+Epoch ClusterCoverage::find_first_retained_epoch(const EpochRange& range) const {
+  return collector::find_first_retained_epoch(context_, range.first, range.last);
 }
 
 }  // namespace flowstitch::collector

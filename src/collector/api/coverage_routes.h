@@ -30,7 +30,7 @@ class ClusterCoverage final : public CoverageProvider {
 
   PeriodCoverage get_period_coverage(const EpochRange& range) const override;
   PeriodCoverage get_available_coverage(const EpochRange& range) const override;
-  Epoch find_first_retained_epoch(Epoch first) const override;
+  Epoch find_first_retained_epoch(const EpochRange& range) const override;
   UndeliveredEpochs find_undelivered_epochs(
       EpochRange range, const BilledPortPredicate& has_billed_port) const override;
 

@@ -73,10 +73,11 @@ void check_shard_existed(const ApiContext& context, Epoch first) {
       shard_epoch);
 }
 
-// Calls `find_epoch` for all shards at once, and returns the greatest result or 0.
-Epoch find_latest_shard_epoch(const ApiContext& context,
+// Calls `find_epoch` at once for all shards that exist in epoch `last`, and returns the greatest
+// result or 0.
+Epoch find_latest_shard_epoch(const ApiContext& context, Epoch last,
                               const std::function<Epoch(uint16_t shard)>& find_epoch) {
-  std::vector<Epoch> epochs(context.deployment.get_shard_count());
+  std::vector<Epoch> epochs(context.deployment.get_shard_count(last));
   run_tasks(epochs.size(), {epochs.size()},
             [&](size_t shard, size_t /*thread_index*/) { epochs[shard] = find_epoch(shard); });
   return epochs.empty() ? 0 : std::ranges::max(epochs);
@@ -102,11 +103,11 @@ ApiRoutes refuse_epochs_before_shard(const ApiContext& context, ApiRoutes routes
   return routes;
 }
 
-Epoch find_first_retained_epoch(const ApiContext& context, Epoch first) {
+Epoch find_first_retained_epoch(const ApiContext& context, Epoch first, Epoch last) {
   check_shard_existed(context, first);
   const Epoch first_protected = get_first_protected_epoch(context);
   if (first >= first_protected) return first;
-  const Epoch boundary = find_latest_shard_epoch(context, [&](uint16_t shard) -> Epoch {
+  const Epoch boundary = find_latest_shard_epoch(context, last, [&](uint16_t shard) -> Epoch {
     const Epoch first_needed = std::max(first, get_first_shard_epoch(context, shard));
     if (shard == context.get_local_shard() || first_needed >= first_protected) return 0;
     const Epoch first_held =
@@ -116,9 +117,9 @@ Epoch find_first_retained_epoch(const ApiContext& context, Epoch first) {
   return std::max(first, boundary);
 }
 
-Epoch find_first_unexpired_epoch(const ApiContext& context, Epoch first) {
+Epoch find_first_unexpired_epoch(const ApiContext& context, Epoch first, Epoch last) {
   const Epoch first_protected = get_first_protected_epoch(context);
-  const Epoch boundary = find_latest_shard_epoch(context, [&](uint16_t shard) -> Epoch {
+  const Epoch boundary = find_latest_shard_epoch(context, last, [&](uint16_t shard) -> Epoch {
     const Epoch first_needed =
         std::max({first, kFirstTimedEpoch, get_first_shard_epoch(context, shard)});
     if (first_needed >= first_protected) return 0;
@@ -132,11 +133,11 @@ Epoch find_first_unexpired_epoch(const ApiContext& context, Epoch first) {
 }
 
 Epoch skip_expiring_epochs(const ApiContext& context, Epoch first,
-                           std::optional<Epoch> min_epoch_count) {
+                           std::optional<Epoch> min_epoch_count, Epoch last) {
   check_shard_existed(context, first);
   const Epoch first_protected = get_first_protected_epoch(context);
   if (first >= first_protected) return first;
-  const Epoch boundary = find_first_unexpired_epoch(context, first);
+  const Epoch boundary = find_first_unexpired_epoch(context, first, last);
   if (boundary == first || boundary >= first_protected) return first;
   const Epoch expiring_count = (first_protected - boundary) * kExpiringEpochPercent / 100;
   const Epoch min_count =
@@ -145,9 +146,10 @@ Epoch skip_expiring_epochs(const ApiContext& context, Epoch first,
 }
 
 void check_epoch_retained(const ApiContext& context, const CoverageProvider& coverage,
-                          Epoch epoch) {
+                          const EpochRange& range) {
+  const Epoch epoch = range.first;
   if (context.store.list_local_epochs(epoch, epoch).empty() ||
-      coverage.find_first_retained_epoch(epoch) != epoch) {
+      coverage.find_first_retained_epoch(range) != epoch) {
     throw UnavailableError(
         "retention deleted epoch {} during the request; retry, or use a later `from`", epoch);
   }

@@ -265,8 +265,9 @@ Epoch BillingService::find_first_recomputable_epoch(Epoch first) {
     first = digests.empty() ? open_epoch : digests.front().epoch;
   }
   return coverage_.find_first_retained_epoch(
-      std::max({first, store.get_first_served_epoch(),
-                skip_expiring_epochs(context_, kFirstTimedEpoch, kRecomputationEpochCount)}));
+      {std::max({first, store.get_first_served_epoch(),
+                 skip_expiring_epochs(context_, kFirstTimedEpoch, kRecomputationEpochCount)}),
+       INT64_MAX});
 }
 
 void BillingService::check_final_totals(const Registry& before, const Registry& after) {

@@ -17,7 +17,7 @@ class MisdatedQueries final : private CoverageProvider {
 
  private:
   PeriodCoverage get_period_coverage(const EpochRange& range) const override;
-  Epoch find_first_retained_epoch(Epoch first) const override { return first; }
+  Epoch find_first_retained_epoch(const EpochRange& range) const override { return range.first; }
 
   ApiContext context_;
   MergeService merge_service_;

@@ -69,7 +69,7 @@ Epoch add_remote_statuses(const ApiContext& context, ApiRequest request, const E
   set_epoch_range(request, range);
   request.parameters.erase("local_shard");
   request.parameters.emplace("local_shard", "true");
-  for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
+  for (uint16_t shard = 0; shard < context.deployment.get_shard_count(range.last); ++shard) {
     if (shard == context.get_local_shard()) continue;
     const auto response = nlohmann::json::parse(context.fetch_from_shard(shard, request));
     for (const nlohmann::json& row : response.at("epochs")) {

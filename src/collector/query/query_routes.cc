@@ -90,9 +90,10 @@ struct QueryEndpoint {
   RowKind kind;
 
   // The coverage precedes the scan, and is overstated if an epoch is deleted between them.
-  void check_coverage_current(const PeriodCoverage& coverage) const {
+  void check_coverage_current(const PeriodCoverage& coverage, const Query& query) const {
     if (!coverage.first_reported_epoch) return;
-    check_epoch_retained(context, coverage_provider, *coverage.first_reported_epoch);
+    check_epoch_retained(context, coverage_provider,
+                         {*coverage.first_reported_epoch, query.source.range.last});
   }
 
   void write_body(const std::shared_ptr<const ClusterScanner>& scanner,
@@ -108,7 +109,7 @@ struct QueryEndpoint {
                         scanner->get_thread_count(), monitored_sink);
     writer.write_start(format_result_summary(coverage, result->ordered.row_count));
     write_result(*scanner, *result, writer);
-    if (is_streamed(scanner->get_query())) check_coverage_current(coverage);
+    if (is_streamed(scanner->get_query())) check_coverage_current(coverage, scanner->get_query());
     writer.write_end();
   }
 
@@ -147,7 +148,7 @@ struct QueryEndpoint {
     const PeriodCoverage coverage =
         coverage_provider.get_available_coverage(scanner->get_query().source.range);
     const auto result = std::make_shared<const ComputedResult>(compute_result(*scanner));
-    if (!is_streamed(scanner->get_query())) check_coverage_current(coverage);
+    if (!is_streamed(scanner->get_query())) check_coverage_current(coverage, scanner->get_query());
     return {
         .content_type = kContentTypes[static_cast<size_t>(scanner->get_query().format)],
         .write_body = std::bind_front(&QueryEndpoint::write_body, *this, scanner, coverage, result),

@@ -45,8 +45,8 @@ class BillingTest : public testing::Test {
       coverage.first_reported_epoch = range.first;
       return coverage;
     }
-    Epoch find_first_retained_epoch(Epoch first) const override {
-      return std::max(first, test.first_retained_epoch_);
+    Epoch find_first_retained_epoch(const EpochRange& range) const override {
+      return std::max(range.first, test.first_retained_epoch_);
     }
 
     BillingTest& test;

@@ -420,7 +420,9 @@ TEST_F(TotalsTest, KeepsTheBytesOfUnchangedAddressesIfFlowsExpireRightAfterBackd
 class ExpiredCoverage final : public CoverageProvider {
  public:
   PeriodCoverage get_period_coverage(const EpochRange& /*range*/) const override { return {}; }
-  Epoch find_first_retained_epoch(Epoch /*first*/) const override { return kFirstEpoch + 1; }
+  Epoch find_first_retained_epoch(const EpochRange& /*range*/) const override {
+    return kFirstEpoch + 1;
+  }
 };
 
 TEST_F(TotalsTest, BytesAreUnprovenIfFlowsExpireRightAfterTheirCustomerLostAnAddress) {

@@ -108,9 +108,9 @@ class ShardedApi {
       return {0.5, 0.75, kCoverageJson, kFirstEpoch};
     }
 
-    Epoch find_first_retained_epoch(Epoch first) const override {
+    Epoch find_first_retained_epoch(const EpochRange& range) const override {
       const uint16_t shard = context.get_local_shard();
-      return api.expiring_shard.value_or(shard) == shard ? first : kFirstEpoch + 1;
+      return api.expiring_shard.value_or(shard) == shard ? range.first : kFirstEpoch + 1;
     }
 
     ShardedApi& api;

@@ -14,7 +14,7 @@ namespace {
 class EmptyCoverage final : public CoverageProvider {
  public:
   PeriodCoverage get_period_coverage(const EpochRange& /*range*/) const override { return {}; }
-  Epoch find_first_retained_epoch(Epoch first) const override { return first; }
+  Epoch find_first_retained_epoch(const EpochRange& range) const override { return range.first; }
 };
 
 TEST(SlowClockTest, ALaggingReplicaRefusesOnlyAPeriodThatNoSavedObjectShowsToHaveBegun) {
