@@ -142,16 +142,24 @@ class OriginReader {
     if (numbers.empty()) {
       throw InputError("the row has no AS number in a column named asn, or in one without a name");
     }
-    if (as_column_.empty() && numbers.size() == 1) as_column_ = numbers[0]->column;
-    if (numbers[0]->column == as_column_) return numbers[0];
+    if (as_column_.empty() && numbers.size() == 1) {
+      as_column_ = numbers[0]->column;
+      is_as_column_last_ = numbers[0] == cells.back();
+    }
+    const bool is_in_as_column = numbers[0]->column == as_column_;
+    const bool may_be_path =
+        is_as_column_last_ && numbers.size() > 1 && numbers[1] == numbers[0] + 1;
+    if (is_in_as_column && !may_be_path) return numbers[0];
     throw InputError(
         "columns {} and {} may both hold the AS number; add a header that names one asn",
-        numbers[0]->column, as_column_.empty() ? numbers[1]->column : as_column_);
+        numbers[0]->column,
+        as_column_.empty() || is_in_as_column ? numbers[1]->column : as_column_);
   }
 
   bool has_tabs_;
   bool refuses_ambiguous_sets_;
   std::string as_column_;
+  bool is_as_column_last_ = false;  // In the first row. Further numbers are then no AS name.
   bool has_short_set_ = false;
   bool has_plain_long_number_ = false;
 };

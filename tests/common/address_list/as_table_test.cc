@@ -114,6 +114,7 @@ TEST(AsTableTest, RefusesAnUncertainOrigin) {
   for (const auto& [text, message] : std::initializer_list<std::pair<const char*, const char*>>{
            {"prefix,src_as,dst_as\n10.1.0.0/24,1,2\n", "table:2: columns src_as and dst_as"},
            {"10.1.0.0,10.1.0.255,64500,5\n", "table:1: columns 3 and 4 may both"},
+           {"10.2.0.0/24 174\n10.1.0.0/24 174 64500\n", "table:2: columns 2 and 3 may both"},
            {"7,10.1.0.0/24,64500\n", "table:1: columns 1 and 3 may both"},
            {"10.2.0.0/24,,5\n10.1.0.0/24,64500,5\n", "table:2: columns 2 and 3 may both"},
            {"10.2.0.0/24\t174\n10.1.0.0/24\t64,500\n", "table:2: 64,500 may be one AS number"},
