@@ -34,7 +34,8 @@ AttributeKind classify_attribute(std::string_view name, std::string_view value) 
     return std::ranges::any_of(
         parts, [&](std::string_view part) { return normalized.find(part) != std::string::npos; });
   };
-  const bool is_number = !value.empty() && value.find_first_not_of("0123456789.,") == value.npos;
+  const bool is_number = value.find_first_of("0123456789") < value.find_first_of("eE") &&
+                         value.find_first_not_of("0123456789.,eE+- ") == value.npos;
   if (!is_number) return AttributeKind::kOther;
   if (!has_part({"weight", "cost", "metric"})) {
     return normalized == "label" ? AttributeKind::kPossibleWeight : AttributeKind::kOther;

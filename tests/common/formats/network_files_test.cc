@@ -81,6 +81,8 @@ TEST_F(NetworkFiles, ReadsTheNamesAndWeightsOfOtherTools) {
              <node id="n0"><data key="g"><y:ShapeNode><y:NodeLabel>a</y:NodeLabel></y:ShapeNode>
              </data></node><node id="b"/><edge source="n0" target="b"><data key="c">10</data></edge>
              <edge source="b" target="n0"><data key="c">80</data></edge></graph></graphml>)",
+           R"(graph [ directed 1 node [ id 0 label "a" ] node [ id 1 label "b" ]
+             edge [ source 0 target 1 ospf_cost 1.0E1 ] edge [ source 1 target 0 ospf_cost 8e+01 ] ])",
            R"({"type": "NetworkGraph", "nodes": [{"id": "a"}, {"id": "b"}], "links": [
              {"source": "a", "target": "b", "cost": 10}, {"source": "b", "target": "a", "cost": 80}]})",
        }) {
