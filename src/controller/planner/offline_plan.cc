@@ -24,7 +24,6 @@ namespace {
 constexpr int kPlanFormatVersion = 1;
 constexpr size_t kMaxSummaryRowCount = 10;
 constexpr double kUsableTimeShare = 0.95;
-constexpr double kBudgetSearchTimeShare = 0.1;
 constexpr double kPlanTimeShare = 0.85;
 // Of the time that remains after the plan. The two alternatives share the rest.
 constexpr double kBoundTimeShare = 0.4;
@@ -33,8 +32,7 @@ constexpr double kRepairTimeShare = 0.05;  // For each stage of the repair of on
 struct PlanReport {
   Plan plan;
   CoverageBound bound;
-  std::vector<double> full_coverage_budgets;  // By router.
-  std::optional<Alternatives> alternatives;   // Absent at full coverage.
+  std::optional<Alternatives> alternatives;  // Absent at full coverage.
   std::vector<LinkFailure> link_failures;
 };
 
@@ -67,7 +65,7 @@ nlohmann::ordered_json build_plan_header(const PlanInput& input, const PlanRepor
         {{"router", names[router]},
          {"budget", std::llround(input.routers[router].record_budget)},
          {"expected_record_count", std::llround(evaluation.router_loads[router])},
-         {"full_coverage_budget", std::llround(report.full_coverage_budgets[router])}});
+         {"full_coverage_budget", std::llround(report.plan.full_coverage_budgets[router])}});
   }
   if (const std::optional<Alternatives>& other = report.alternatives) {
     header["alternatives"] = {{"total_coverage_with_cap_0", other->total_coverage_with_cap_0},
@@ -128,7 +126,7 @@ std::vector<std::pair<double, RouterId>> list_budget_increases(const PlanInput& 
   std::vector<std::pair<double, RouterId>> increases;
   for (size_t router = 0; router < input.routers.size(); ++router) {
     const double increase =
-        report.full_coverage_budgets[router] - input.routers[router].record_budget;
+        report.plan.full_coverage_budgets[router] - input.routers[router].record_budget;
     if (increase > 0) increases.emplace_back(increase, router);
   }
   std::ranges::sort(increases, std::greater{});
@@ -156,7 +154,7 @@ std::string format_limits(const PlanInput& input, const PlanReport& report) {
   std::vector<std::string> budget_lines;
   for (const auto& [increase, router] : list_budget_increases(input, report)) {
     budget_lines.push_back(fmt::format("{:<20} {:.0f} (+{:.0f})", names[router],
-                                       report.full_coverage_budgets[router], increase));
+                                       report.plan.full_coverage_budgets[router], increase));
   }
   const auto format_list = [](std::string_view title, std::vector<std::string> lines) {
     if (const size_t line_count = lines.size(); line_count > kMaxSummaryRowCount) {
@@ -268,8 +266,6 @@ std::string write_offline_plan(const OfflinePlanRequest& request) {
     };
   };
   PlanReport report;
-  report.full_coverage_budgets =
-      planner.compute_full_coverage_budgets(input, make_timer(kBudgetSearchTimeShare)(1));
   report.plan = planner.solve(input, make_timer(kPlanTimeShare));
   if (report.plan.evaluation.min_coverage < kFullCoverage) {
     report.bound = planner.compute_upper_bound(input, make_timer(kBoundTimeShare));
@@ -278,7 +274,7 @@ std::string write_offline_plan(const OfflinePlanRequest& request) {
   if (report.plan.limiting_routers.empty() && report.alternatives) {
     report.plan.limiting_routers = rank_by_budget_increase(input, report);
   } else if (report.plan.limiting_routers.empty()) {
-    std::ranges::transform(input.routers, report.full_coverage_budgets.begin(),
+    std::ranges::transform(input.routers, report.plan.full_coverage_budgets.begin(),
                            &RouterCapacity::record_budget);
   }
   if (request.analyzes_link_failures) {

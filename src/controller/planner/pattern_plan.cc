@@ -62,9 +62,9 @@ class ColumnGeneration {
     master_.add_pattern(filled);
   }
 
-  // Adds each slice that differs from the preceding one. With `are_patterns_valid`, no pattern
-  // has two owners on one path, and every kInitialSliceStep-th is also added with its gaps filled.
-  void add_initial_slices(const SliceMasks& masks, bool are_patterns_valid) {
+  // Adds each slice that differs from the preceding one. For a result of the slice search, it also
+  // adds every kInitialSliceStep-th with its gaps filled.
+  void add_initial_slices(const SliceMasks& masks, bool is_search_result) {
     const SliceMask cut_mask =
         problem_.options.allow_overlap ? find_cut_slices(problem_.graph, masks).mask : SliceMask();
     Pattern previous;
@@ -74,9 +74,10 @@ class ColumnGeneration {
         if (masks[id].has_slice(slice)) owners.push_back(id);
       }
       if (owners.empty()) continue;
-      if (are_patterns_valid && slice % kInitialSliceStep == 0) add_initial_pattern(owners);
+      if (is_search_result && slice % kInitialSliceStep == 0) add_initial_pattern(owners);
       if (std::exchange(previous, owners) == owners) continue;
-      if (are_patterns_valid || cut_mask.has_slice(slice)) {
+      // With overlap, the search can trim a cut, which leaves neither a cut nor a pattern.
+      if (cut_mask.has_slice(slice) || (is_search_result && !problem_.options.allow_overlap)) {
         master_.add_pattern(std::move(owners), cut_mask.has_slice(slice));
       } else {
         add_former_pattern(owners);
@@ -223,7 +224,7 @@ class ColumnGeneration {
 std::optional<PatternPlan> solve_patterns(const PlanningProblem& problem, const SolveClock& clock,
                                           const ConflictGraph& conflicts, const SliceMasks& start) {
   ColumnGeneration generation(problem, conflicts);
-  generation.add_initial_slices(start, /*are_patterns_valid=*/true);
+  generation.add_initial_slices(start, /*is_search_result=*/true);
   RangesByContext former = problem.current_ranges;
   former.resize(problem.graph.get_routed_count());
   clear_excluded_ranges(problem, former);
@@ -231,12 +232,12 @@ std::optional<PatternPlan> solve_patterns(const PlanningProblem& problem, const 
       groups.size() <= kMaxStartGroupCount) {
     for (const SliceGroup& group : groups) {
       generation.add_initial_slices(group.compute_masks(former, problem.graph.get_threads()),
-                                    /*are_patterns_valid=*/false);
+                                    /*is_search_result=*/false);
     }
   }
   if (problem.is_expired()) return std::nullopt;
   if (!generation.optimize_objective(kMinCoverageObjective, kMinFirstStageGain,
-                                     clock.start_stage(0.5))) {
+                                     clock.start_stage(0.5).get_deadline())) {
     return std::nullopt;
   }
   const double min_coverage = generation.get_min_coverage();

@@ -21,6 +21,8 @@ constexpr double kMinLimitingWeight = 0.001;
 // What a plan must gain to give up protection against reroutes.
 constexpr double kMinOverflowReduction = 0.2;
 constexpr double kMinPatternGain = 1e-4;
+// For continuing from the caller's start. The rest of the time is for a fresh search.
+constexpr double kRefinementTimeShare = 0.4;
 // Lets a later solve reach full coverage although it ends slightly short of the optimum.
 constexpr double kSuggestedBudgetMargin = 1.02;
 
@@ -114,9 +116,17 @@ std::vector<LimitingRouter> rank_limiting_routers(const Candidate& candidate) {
   return routers;
 }
 
-Candidate find_best_candidate(const PlanningProblem& problem, const SolveClock& clock,
-                              RouteCache& routes) {
-  const LevelPlan level_plan = solve_best_levels(problem);
+std::vector<double> suggest_budgets(const PlanInput& input, std::vector<double> loads) {
+  for (size_t router = 0; router < loads.size(); ++router) {
+    const double budget = input.routers[router].record_budget;
+    loads[router] =
+        loads[router] > budget ? std::ceil(kSuggestedBudgetMargin * loads[router]) : budget;
+  }
+  return loads;
+}
+
+Candidate find_best_candidate(const PlanningProblem& problem, const LevelPlan& level_plan,
+                              const SolveClock& clock, RouteCache& routes) {
   const RangesByContext ranges = compute_level_ranges(problem, level_plan.levels);
   Candidate best = make_trimmed_candidate(problem, ranges, level_plan.router_loads);
   if (best.evaluation.min_coverage >= kFullCoverage) return best;
@@ -127,7 +137,8 @@ Candidate find_best_candidate(const PlanningProblem& problem, const SolveClock& 
            compute_plan_score(other.evaluation, problem.options) + kMinPatternGain;
   };
   const auto solve_slice_candidate = [&](const RangesByContext& start, bool is_start_refined) {
-    SlicePlan plan = solve_slices(problem, clock, routes, start, is_start_refined);
+    const SolveClock stage = clock.start_stage(is_start_refined ? kRefinementTimeShare : 1);
+    SlicePlan plan = solve_slices(problem, stage, routes, start, is_start_refined);
     assign_spare_ranges(problem, plan.ranges);
     return make_candidate(problem, std::move(plan.ranges), std::move(plan.budget_values));
   };
@@ -176,9 +187,11 @@ Plan Planner::solve(const PlanInput& input, const SolveTimer& start_timer,
   const SolveClock clock(start_timer);
   const PlanningProblem problem(routes_->get_graph(input), input, start, options_,
                                 clock.get_deadline());
-  Candidate best = find_best_candidate(problem, clock, *routes_);
+  const LevelPlan level_plan = solve_best_levels(problem);
+  Candidate best = find_best_candidate(problem, level_plan, clock, *routes_);
   Plan plan{.evaluation = best.evaluation,
             .limiting_routers = rank_limiting_routers(best),
+            .full_coverage_budgets = suggest_budgets(input, level_plan.router_loads),
             .is_converged = !problem.is_expired()};
   plan.assignment = list_ranges(problem.graph, std::move(best.ranges));
   return plan;
@@ -197,13 +210,7 @@ PlanEvaluation Planner::evaluate(const PlanInput& input, const RangeAssignment& 
 std::vector<double> Planner::compute_full_coverage_budgets(const PlanInput& input,
                                                            const DeadlineCheck& is_expired) {
   const PlanningProblem problem(routes_->get_graph(input), input, {}, options_, is_expired);
-  std::vector<double> budgets = solve_best_levels(problem).router_loads;
-  for (size_t router = 0; router < budgets.size(); ++router) {
-    const double budget = input.routers[router].record_budget;
-    budgets[router] =
-        budgets[router] > budget ? std::ceil(kSuggestedBudgetMargin * budgets[router]) : budget;
-  }
-  return budgets;
+  return suggest_budgets(input, solve_best_levels(problem).router_loads);
 }
 
 std::vector<ContextLoad> Planner::compute_context_loads(const Topology& topology,

@@ -78,6 +78,7 @@ struct Plan {
   RangeAssignment assignment;
   PlanEvaluation evaluation;
   std::vector<LimitingRouter> limiting_routers;  // By descending weight; empty at full coverage.
+  std::vector<double> full_coverage_budgets;     // See Planner::compute_full_coverage_budgets.
   bool is_converged = true;  // False if the deadline ended the search; another solve may improve.
 };
 

@@ -11,9 +11,12 @@ namespace flowstitch::controller {
 namespace {
 
 // See journal/first-order-planner.md for how results depend on these.
-constexpr int kFirstRunLength = 8;
+constexpr int kFirstRunLength = 16;
 constexpr int kFirstSweepCount = 7;
 constexpr double kSweepCountFactor = 0.7;  // From one run length to the next.
+// Narrow runs cannot make up for missing sweeps over wide ones, so these may take most of the time.
+constexpr int kMinSweepCount = 2;
+constexpr double kMaxCoarseTimeShare = 0.9;
 constexpr double kStageShareFactor = 0.7;
 // The scale of the soft minimum, in widths of a run. It falls with each sweep over single slices.
 constexpr double kCoarsePathScale = 3;
@@ -81,20 +84,22 @@ SlicePlan solve_slices(const PlanningProblem& problem, const SolveClock& clock, 
     best_scores.push_back(best_scores.empty() ? score : std::max(score, best_scores.back()));
   };
   if (is_start_refined) keep_better();
+  const DeadlineCheck is_last_stage_due = clock.start_stage(kMaxCoarseTimeShare).get_deadline();
   for (double sweep_count = kFirstSweepCount; length > 1; length /= 2) {
     // Each of the remaining run lengths gets a little more time than the one before.
     const DeadlineCheck is_expired =
-        clock.start_stage(kStageShareFactor / std::bit_width(unsigned(length)));
-    for (int sweep = 0; sweep < std::lround(sweep_count); ++sweep)
-      run_sweep(kCoarsePathScale, is_expired);
+        clock.start_stage(kStageShareFactor / std::bit_width(unsigned(length))).get_deadline();
+    for (int sweep = 0; sweep < std::lround(sweep_count); ++sweep) {
+      run_sweep(kCoarsePathScale, sweep < kMinSweepCount ? is_last_stage_due : is_expired);
+    }
     sweep_count *= kSweepCountFactor;
   }
   double path_scale = kFirstPathScale;
   do {
-    run_sweep(path_scale, problem.deadline_check);
+    run_sweep(path_scale, clock.get_deadline());
     path_scale = std::max(kPathScaleFactor * path_scale, kLastPathScale);
     keep_better();
-  } while (!problem.is_expired() &&
+  } while (!clock.is_expired() &&
            (best_scores.size() <= kStallSweepCount ||
             best_scores.back() > best_scores.rbegin()[kStallSweepCount] + kMinScoreGain));
   for (size_t router = 0; router < problem.input.routers.size(); ++router) {

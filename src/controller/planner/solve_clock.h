@@ -18,13 +18,17 @@ class SolveClock {
     }
   }
 
-  // Returns a check that expires after about `share` of the time that remains.
-  DeadlineCheck start_stage(double share) const {
+  // Returns a clock whose deadline is after about `share` of the time that remains.
+  SolveClock start_stage(double share) const {
     const auto next = std::ranges::partition_point(
         ticks_, [](const DeadlineCheck& is_expired) { return is_expired && is_expired(); });
     const auto count = static_cast<ptrdiff_t>(share * static_cast<double>(ticks_.end() - next));
-    return *std::min(next + count, ticks_.end() - 1);
+    SolveClock stage = *this;
+    stage.ticks_.resize(std::min(next - ticks_.begin() + count + 1, std::ssize(ticks_)));
+    return stage;
   }
+
+  bool is_expired() const { return ticks_.back() && ticks_.back()(); }
   const DeadlineCheck& get_deadline() const { return ticks_.back(); }
 
  private:

@@ -184,7 +184,8 @@ double bound_by_path_weights(const PlanningProblem& problem, const SolveClock& c
   std::vector<double> sums(router_count);
   double step = kFirstBoundStep;
   for (int stage = 0; stage < kBoundStageCount; ++stage, step *= kBoundStepFactor) {
-    const DeadlineCheck is_expired = clock.start_stage(1.0 / (kBoundStageCount - stage));
+    const DeadlineCheck is_expired =
+        clock.start_stage(1.0 / (kBoundStageCount - stage)).get_deadline();
     for (int index = 0; index < kStepsPerBoundStage && !(is_expired && is_expired()); ++index) {
       const double scale = std::max(kBoundScalePerStep * step * bound, kMinBoundScale);
       const std::vector<double> weights =
@@ -209,7 +210,8 @@ double bound_by_path_weights(const PlanningProblem& problem, const SolveClock& c
 }  // namespace
 
 CoverageBound bound_coverage(const PlanningProblem& problem, const SolveClock& clock) {
-  CoverageBound bound = bound_by_router_sets(problem, clock.start_stage(kBoundTotalTimeShare));
+  CoverageBound bound =
+      bound_by_router_sets(problem, clock.start_stage(kBoundTotalTimeShare).get_deadline());
   bound.min_coverage = bound_by_path_weights(problem, clock, bound.min_coverage);
   return bound;
 }
