@@ -158,7 +158,7 @@ def test_saved_batches_survive_a_wipe_of_each_replica_in_turn(shard):
     assert shard.wait_for_answer(0, shard.epoch) == parse_batches(output)
 
 
-def test_retention_deletes_the_oldest_epoch_and_peers_do_not_restore_it(shard):
+def test_two_size_limits_delete_the_oldest_epoch_on_every_replica(shard):
     # The three epochs exceed the limit without their indexes, and the last two fit with them.
     # The oldest ends a block of 60 epochs, so it shares no index file with the others.
     shard.epoch = (shard.epoch - 1) // 60 * 60 + 1
@@ -169,12 +169,14 @@ def test_retention_deletes_the_oldest_epoch_and_peers_do_not_restore_it(shard):
     shard.kill_replica(0)
     shard.start_replica(0, "--retention-bytes", "50MB")
     saved = shard.upload_batches(shard.epoch)
-    wait_until((shard.get_data_directory(0) / f"first-retained-epoch/{shard.epoch - 1}").exists)
+    assert shard.wait_for_answer(0, shard.epoch - 2) == old_batches[shard.epoch - 2]
+    shard.kill_replica(1)
+    shard.start_replica(1, "--retention-bytes", "50MB")
+    wait_until(lambda: not any(shard.list_segments(index, shard.epoch - 2) for index in range(3)))
     shard.kill_replica(0)
     shard.start_replica(0)
     assert shard.wait_for_answer(0, shard.epoch) == saved
     assert not shard.list_segments(0, shard.epoch - 2)
-    assert shard.wait_for_answer(1, shard.epoch - 2) == old_batches[shard.epoch - 2]
-    # The next epoch is retained for its successor's merge, but only the peers can serve it.
+    # The next epoch is retained for its successor's merge, but is not served.
     assert shard.list_segments(0, shard.epoch - 1)
-    assert [shard.read_replica(0, epoch) for epoch in old_batches] == [None, None]
+    assert not any(shard.read_replica(0, epoch) for epoch in old_batches)

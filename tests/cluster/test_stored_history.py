@@ -107,10 +107,10 @@ def test_replica_with_a_released_marker_in_the_future_refills_itself(shard):
 
 def test_size_limit_of_one_replica_hides_nothing(shard):
     shard.restart_replica(0, "--retention-bytes=1")
-    wait_until((shard.collectors.get_data_directory(0) / "first-retained-epoch").exists, 60)
-    for index in (1, None):
+    log_path = shard.collectors.get_data_directory(0).with_suffix(".log")
+    wait_until(lambda: "above the size limit" in log_path.read_text(), 60)
+    for index in (0, 1):
         shard.assert_history_is_served(index)
-    assert "ask another replica" in shard.run_client(0, "query", *PERIOD).stderr
 
 
 def test_restart_beside_a_dead_replica_is_served_and_a_crash_names_the_remedy(shard):

@@ -23,10 +23,12 @@ void intercept_message(Cluster& cluster, NodeId destination, Message& message) {
     message.channel = Channel::kTopology;  // Which collectors ignore.
   }
   if (cluster.bug == InjectedBug::kSingleRetentionVote &&
-      message.channel == Channel::kReplication && cluster.network.hosts.at(destination).process) {
+      message.channel == Channel::kReplication) {
     auto header = parse_proto<pb::Replication>(message.header.view());
+    const bool has_size_limit =
+        cluster.storage.limits[destination.index].retention_bytes != UINT64_MAX;
     header.mutable_state()->set_first_unexpired_epoch(
-        cluster.local_stores.at(destination.index)->get_first_retained_epoch());
+        has_size_limit ? cluster.timing.get_epoch(cluster.scheduler.get_time_us()) : 0);
     message = make_message(message.channel, header, message.payload);
   }
   if (destination.role != Role::kRouter || message.channel == Channel::kUpload ||

@@ -23,10 +23,7 @@ class ObservedDisk final : public Disk {
   void remove_path(const std::string& path) override {
     const Epoch epoch = std::strtoull(path.substr(path.rfind('/') + 1).c_str(), nullptr, 10);
     if (path == collector::get_epoch_directory(epoch)) {
-      cluster_.storage_checker.check_deletion(
-          host_.id.index, epoch,
-          cluster_.local_stores.at(host_.id.index)->get_first_retained_epoch(),
-          get_used_bytes("epochs"));
+      cluster_.storage_checker.check_deletion(host_.id.index, epoch);
       observed_sizes_.erase(observed_sizes_.lower_bound(path + '/'),
                             observed_sizes_.lower_bound(path + '0'));
     }
@@ -104,23 +101,11 @@ class Client {
     }
   }
 
-  // A replica that has a size limit may refer its clients to the other two.
-  Epoch find_first_readable_epoch() const {
-    const bool has_size_limit = cluster_.storage.limits[index_].retention_bytes != UINT64_MAX;
-    return has_size_limit ? cluster_.local_stores.at(index_)->get_first_retained_epoch()
-                          : kFirstTimedEpoch;
-  }
-
   void check_all_flows() {
     std::vector<collector::MergedEpoch> epochs;
     EpochSnapshotPointer previous;
-    const Epoch first = find_first_readable_epoch();
-    // A replica does not serve future epochs that its size limit has evicted.
-    const Epoch last = cluster_.profile == Profile::kClockSteps
-                           ? cluster_.timing.get_epoch(cluster_.scheduler.get_time_us())
-                           : 2 * kFirstSimulatedEpoch;
-    for (const auto& snapshot : store_.read_retained(first, last)) {
-      if (snapshot->epoch < std::max(store_.get_first_served_epoch(), first + 1)) {
+    for (const auto& snapshot : store_.read_retained(kFirstTimedEpoch, 2 * kFirstSimulatedEpoch)) {
+      if (snapshot->epoch < store_.get_first_served_epoch()) {
         previous = snapshot;
         continue;
       }

@@ -274,14 +274,28 @@ FaultInjector::ClockStep FaultInjector::draw_clock_step() {
           std::array{0.2, 0.6, 1.0}[scheduler_.draw_index(3)], scheduler_.draw_boolean(0.3)};
 }
 
-// Random faults seldom leave a wrong time on most hosts, or a small error on a few, for long.
+// Random faults seldom leave a wrong time on most hosts, or an unnoticed error on one, for long.
 void FaultInjector::schedule_lasting_step(int64_t period_us) {
-  const std::array steps{draw_clock_step(), ClockStep{7200 * kSecondUs, 1.0, true},
-                         ClockStep{950 * kMillisecondUs, 0.2, false}};
-  const ClockStep step = steps[scheduler_.draw_index(steps.size())];
-  scheduler_.schedule_event(scheduler_.draw_integer(0, period_us / 4), [this, step, period_us] {
-    scheduler_.schedule_event(period_us / 2, step_clocks(step));
-  });
+  const size_t kind = scheduler_.draw_index(3);
+  const int64_t start_us = scheduler_.draw_integer(0, period_us / 4);
+  if (kind < 2) {
+    const ClockStep step = kind == 0 ? draw_clock_step() : ClockStep{7200 * kSecondUs, 1.0, true};
+    return scheduler_.schedule_event(start_us, [this, step, period_us] {
+      scheduler_.schedule_event(period_us / 2, step_clocks(step));
+    });
+  }
+  // A router follows each of these steps, whose sum exceeds the round trip of the leader's probe.
+  constexpr int64_t kSmallStepUs = 900 * kMillisecondUs;
+  Host& host = draw_host(Role::kRouter);
+  for (const auto& [delay_us, step_us] : {std::pair(int64_t{0}, kSmallStepUs),
+                                          {kSecondUs, kSmallStepUs},
+                                          {period_us / 2, -kSmallStepUs},
+                                          {period_us / 2 + kSecondUs, -kSmallStepUs}}) {
+    scheduler_.schedule_event(start_us + delay_us, [this, &host, step_us = step_us] {
+      cluster_.checker.observe_clock_step();
+      host.clock_step_us += step_us;
+    });
+  }
 }
 
 FaultInjector::Repair FaultInjector::step_clocks(const ClockStep& step) {

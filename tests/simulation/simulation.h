@@ -17,8 +17,9 @@ enum class Property {
   kSingleLeader,
   kConvergence,
   kRetention,
-  kDelivery,      // A router counts as delivered only with all of its manifests.
-  kCurrentFlows,  // In this and the next two, cached data gives the answer of a new computation.
+  kExpiredDeletion,  // A replica deletes only what the limits of two exclude.
+  kDelivery,         // A router counts as delivered only with all of its manifests.
+  kCurrentFlows,     // In this and the next two, cached data gives the answer of a new computation.
   kCurrentCoverage,
   kCurrentBills,
   kMonotonicTime,  // A node's time never goes back.

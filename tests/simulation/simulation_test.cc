@@ -110,6 +110,8 @@ TEST_F(SimulationTest, EachStorageCheckerDetectsAnInjectedBug) {
   EXPECT_TRUE(is_detected(InjectedBug::kWallClockAges, Property::kRetention, Profile::kClockSteps));
   EXPECT_TRUE(
       is_detected(InjectedBug::kSingleRetentionVote, Property::kRetention, Profile::kStorage));
+  EXPECT_TRUE(is_detected(InjectedBug::kSingleRetentionVote, Property::kExpiredDeletion,
+                          Profile::kStorage));
   EXPECT_TRUE(
       is_detected(InjectedBug::kWrongShardSeed, Property::kRecordedOnce, Profile::kStorage));
 }

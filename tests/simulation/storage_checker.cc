@@ -77,31 +77,36 @@ bool StorageChecker::has_future_objects() const {
 
 void StorageChecker::forget_future_objects() {
   const Epoch first = timing_.get_epoch(scheduler_.get_time_us()) + 1;
-  for (Objects& objects : shards_) objects.erase(objects.lower_bound({first}), objects.end());
+  for (Objects& objects : shards_) {
+    objects.erase(objects.lower_bound({first}), objects.end());
+    for (auto& [id, object] : objects) {
+      if (object.is_deleted) object.acknowledged_us = INT64_MAX;
+    }
+  }
 }
 
-void StorageChecker::check_deletion(uint16_t collector_index, Epoch epoch,
-                                    Epoch first_retained_epoch, uint64_t used_bytes) {
-  const collector::MaintenanceOptions& limits = setup_.limits[collector_index];
-  const bool is_full = used_bytes > limits.retention_bytes;
-  checker_.increment_counter(is_full ? "deletion_by_size" : "deletion_by_age");
-  // The boundary also passes the epochs that a wiped replica has not restored yet. They have no
-  // directory to remove.
-  const Epoch first = epoch < first_retained_epoch ? kFirstTimedEpoch : epoch;
-  for (auto [entry, end] =
-           select_objects(shards_[collector_index / kReplicaCount], first, epoch + 1);
-       entry != end; ++entry) {
-    ObservedObject& object = entry->second;
-    if (!object.synced_replicas.test(collector_index % kReplicaCount)) continue;
-    object.deleting_replicas.set(collector_index % kReplicaCount);
-  }
-  const int64_t age_us =
-      scheduler_.get_time_us() - find_origin_us(collector_index / kReplicaCount, epoch);
-  if (!is_full && age_us < limits.retention_us) {
-    checker_.add_violation(Property::kRetention,
-                           fmt::format("collector {} deletes epoch {} at the age of {} us",
-                                       collector_index, epoch, age_us));
-  }
+bool StorageChecker::has_two_size_limits(uint16_t shard) const {
+  const auto limits =
+      std::span(setup_.limits).subspan(size_t{shard} * kReplicaCount, kReplicaCount);
+  return std::ranges::count(limits, UINT64_MAX, &collector::MaintenanceOptions::retention_bytes) <
+         kQuorumSize;
+}
+
+// A replica deletes only what the limits of two replicas exclude.
+void StorageChecker::check_deletion(uint16_t collector_index, Epoch epoch) {
+  const uint16_t shard = collector_index / kReplicaCount;
+  const bool is_old = scheduler_.get_time_us() - find_origin_us(shard, epoch) >=
+                      setup_.limits[collector_index].retention_us;
+  checker_.increment_counter(is_old ? "deletion_by_age" : "deletion_by_size");
+  const auto [begin, end] = select_objects(shards_[shard], epoch, epoch + 1);
+  const bool has_saved_object = std::any_of(begin, end, [](const auto& entry) {
+    return entry.second.synced_replicas.count() >= kQuorumSize;
+  });
+  for (auto entry = begin; entry != end; ++entry) entry->second.is_deleted = true;
+  if (is_old || !has_saved_object || has_two_size_limits(shard)) return;
+  checker_.add_violation(Property::kExpiredDeletion,
+                         fmt::format("collector {} deletes epoch {}, which no two limits exclude",
+                                     collector_index, epoch));
 }
 
 void StorageChecker::check_read(const ObservedRead& read,
@@ -141,7 +146,7 @@ bool StorageChecker::is_required(const ObservedRead& read, const ObservedObject&
   const bool may_be_unknown =
       read.clock_step_us < object.max_clock_step_us && last_data_loss_us_ >= object.first_sync_us;
   return object.acknowledged_us < read.start_us && !may_be_unknown &&
-         (object.synced_replicas & ~object.deleting_replicas).count() >= kQuorumSize;
+         object.synced_replicas.count() >= kQuorumSize;
 }
 
 // An epoch's real age counts from its end, or from its first object if a wrong clock dated that.
@@ -157,20 +162,17 @@ int64_t StorageChecker::find_origin_us(uint16_t shard, Epoch epoch) const {
 }
 
 void StorageChecker::check_expired_epochs(uint16_t shard, Epoch first_served_epoch) {
-  const auto limits =
-      std::span(setup_.limits).subspan(size_t{shard} * kReplicaCount, kReplicaCount);
+  const int64_t retention_us = setup_.limits[size_t{shard} * kReplicaCount].retention_us;
   const int64_t now_us = scheduler_.get_time_us();
-  // Clocks that ran ahead for longer than the retention leave a boundary in the future. The check
-  // of convergence requires that the replicas remove it.
-  if (std::ranges::count(limits, UINT64_MAX, &collector::MaintenanceOptions::retention_bytes) <
-          kQuorumSize ||
-      (first_served_epoch >= timing_.get_epoch(now_us) &&
-       now_us - start_us_ >= limits[0].retention_us)) {
+  // A time that ran ahead for longer than the retention leaves a boundary in the future. The check
+  // of convergence requires that the reset removes it.
+  if (has_two_size_limits(shard) ||
+      (first_served_epoch >= timing_.get_epoch(now_us) && now_us - start_us_ >= retention_us)) {
     return;
   }
   // Epochs expire in order. One that a wrong clock fills after a later epoch has expired is expired
   // too, provided that its period is older than the retention and none of its objects is saved.
-  const int64_t expiry_us = now_us - limits[0].retention_us;
+  const int64_t expiry_us = now_us - retention_us;
   const Objects& objects = shards_[shard];
   bool has_expired_successor = false;
   for (auto end = objects.end(); end != objects.begin();) {

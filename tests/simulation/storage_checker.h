@@ -42,12 +42,11 @@ class StorageChecker {
   void observe_acknowledgement(const ObjectId& id, std::optional<uint16_t> shard = {});
   // A collector's disk is about to be wiped, restored from a backup or corrupted.
   void observe_data_loss() { last_data_loss_us_ = scheduler_.get_time_us(); }
-  // These two concern the epochs that have not begun in true time, which a reset deletes.
+  // These two concern the epochs that have not begun in true time, which a reset deletes. It also
+  // forgets an expiry that has passed the present.
   bool has_future_objects() const;
   void forget_future_objects();
-  // `first_retained_epoch` is the store's after the deletion, and `used_bytes` its size before.
-  void check_deletion(uint16_t collector_index, Epoch epoch, Epoch first_retained_epoch,
-                      uint64_t used_bytes);
+  void check_deletion(uint16_t collector_index, Epoch epoch);
   void check_read(const ObservedRead& read, std::span<const EpochSnapshotPointer> snapshots);
 
  private:
@@ -56,12 +55,13 @@ class StorageChecker {
     int64_t first_sync_us = 0;
     int64_t max_clock_step_us = 0;  // Of the replicas when they synced it.
     std::bitset<kReplicaCount> synced_replicas;
-    std::bitset<kReplicaCount> deleting_replicas;
+    bool is_deleted = false;  // By any replica.
     int64_t acknowledged_us = INT64_MAX;
   };
   using Objects = std::map<ObjectId, ObservedObject>;
 
   bool is_required(const ObservedRead& read, const ObservedObject& object) const;
+  bool has_two_size_limits(uint16_t shard) const;
   int64_t find_origin_us(uint16_t shard, Epoch epoch) const;
   void check_expired_epochs(uint16_t shard, Epoch first_served_epoch);
 

@@ -15,8 +15,8 @@ class MemoryObjectStore final : public ObjectStore {
  public:
   Epoch get_first_served_epoch() override { return first_served_epoch_; }
   void set_first_served_epoch(Epoch epoch) { first_served_epoch_ = epoch; }
+  Epoch get_first_shared_epoch() const { return first_shared_epoch_; }
   // Quorum reads of the earlier timed epochs fail.
-  Epoch get_first_shared_epoch() override { return first_shared_epoch_; }
   void set_first_shared_epoch(Epoch epoch) { first_shared_epoch_ = epoch; }
 
   std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override {

@@ -153,7 +153,7 @@ Json describe_local_replica(const ApiContext& context, const StatusSources& sour
   replica["max_stored_bytes"] = health.max_bytes == UINT64_MAX ? 0 : health.max_bytes;
   replica["epoch_count"] = epochs.size();
   replica["oldest_us"] = epochs.empty() ? Json() : Json(timing.get_start_us(epochs.front().epoch));
-  replica["first_continuous_epoch"] = health.first_continuous_epoch;
+  replica["first_continuous_epoch"] = context.store.get_first_served_epoch();
   Json& outdated_nodes = replica["nodes_with_outdated_shards"] = Json::array();
   for (const auto& [node, received] : sources.revisions.get_reports()) {
     if (received.report.shard_count() >= context.deployment.get_shard_count() ||

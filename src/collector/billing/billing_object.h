@@ -11,9 +11,6 @@
 
 namespace flowstitch::collector {
 
-inline constexpr ObjectKind kBillingBallot{9};
-inline constexpr ObjectKind kBillingPart{10};
-
 // The id has a hash of `content` and does not name the writer, so equal writes give one object.
 StoredObject make_billing_object(Epoch partition, ObjectKind kind, uint32_t sequence,
                                  std::string content);

@@ -9,8 +9,9 @@ namespace flowstitch::collector {
 pb::Blob write_blob(ObjectStore& store, std::string_view content) {
   pb::Blob blob;
   for (size_t offset = 0; offset < content.size(); offset += kMaxBlobPartBytes) {
-    const StoredObject part = make_billing_object(
-        kPermanentEpoch, kBillingPart, 0, std::string(content.substr(offset, kMaxBlobPartBytes)));
+    const StoredObject part =
+        make_billing_object(kPermanentEpoch, ObjectKind::kBillingPart, 0,
+                            std::string(content.substr(offset, kMaxBlobPartBytes)));
     store.write_quorum(part);
     blob.add_part_hashes(part.id.incarnation);
   }
@@ -18,7 +19,7 @@ pb::Blob write_blob(ObjectStore& store, std::string_view content) {
 }
 
 std::string read_blob(ObjectStore& store, const pb::Blob& blob) {
-  const auto parts = store.read_quorum_objects(kPermanentEpoch, {kBillingPart});
+  const auto parts = store.read_quorum_objects(kPermanentEpoch, {ObjectKind::kBillingPart});
   std::string content;
   for (const uint64_t hash : blob.part_hashes()) {
     const auto part = std::ranges::find(

@@ -26,8 +26,8 @@ struct EntryState {
 EntryState read_entry_state(ObjectStore& store, uint32_t index) {
   EntryState state;
   BallotNumber accepted_ballot;
-  for (const StoredObject& object :
-       store.read_quorum_objects(kPermanentEpoch, {ObjectKind::kCustomer, kBillingBallot})) {
+  for (const StoredObject& object : store.read_quorum_objects(
+           kPermanentEpoch, {ObjectKind::kCustomer, ObjectKind::kBillingBallot})) {
     if (object.id.sequence != index) continue;
     if (object.id.kind == ObjectKind::kCustomer) return {.decided_entry = object};
     const auto ballot = parse_object<pb::Ballot>(object);
@@ -45,8 +45,8 @@ EntryState read_entry_state(ObjectStore& store, uint32_t index) {
 // ballot.
 bool run_ballot_phase(ObjectStore& store, uint32_t index, const pb::Ballot& ballot,
                       EntryState& state) {
-  store.write_quorum(
-      make_billing_object(kPermanentEpoch, kBillingBallot, index, ballot.SerializeAsString()));
+  store.write_quorum(make_billing_object(kPermanentEpoch, ObjectKind::kBillingBallot, index,
+                                         ballot.SerializeAsString()));
   state = read_entry_state(store, index);
   return !state.decided_entry &&
          state.highest_ballot == BallotNumber{ballot.round(), ballot.proposer_id()};

@@ -1,7 +1,6 @@
 #include "collector/billing/totals_updater.h"
 
 #include <algorithm>
-#include <iterator>
 #include <ranges>
 #include <string>
 
@@ -58,8 +57,7 @@ void mark_other_recording(pb::EpochTotals& totals) {
 pb::EpochTotalsList TotalsUpdater::update_totals(const EpochRange& range, AccountTable& table,
                                                  const std::function<bool()>& should_stop,
                                                  const std::function<bool()>& should_defer) {
-  const Epoch first_shared_epoch = context_.store.get_first_shared_epoch();
-  const auto epochs = read_digests({range.first - 1, range.last}, first_shared_epoch);
+  const auto epochs = context_.store.read_quorum_digests(range.first - 1, range.last);
   pb::EpochTotalsList outdated;
   if (epochs.empty()) return outdated;
   std::shared_ptr<const DayHeaders> saved = store_.read_day_headers(range.first);
@@ -78,15 +76,13 @@ pb::EpochTotalsList TotalsUpdater::update_totals(const EpochRange& range, Accoun
     const bool is_billable =
         header != nullptr && has_same_inputs(*header, digest, previous_digest, table);
     const bool has_outdated_rules = is_billable && !has_current_rules(*header);
-    // Merge needs a quorum for the previous epoch too.
-    const bool is_shared = epoch > first_shared_epoch;
-    if (is_billable && is_shared && !has_outdated_rules && !header->awaits_byte_coverage) continue;
-    if (!is_shared || should_stop() || (has_outdated_rules && should_defer())) {
+    if (is_billable && !has_outdated_rules && !header->awaits_byte_coverage) continue;
+    if (should_stop() || (has_outdated_rules && should_defer())) {
       if (header != nullptr && !has_same_records(*header, digest, previous_digest)) {
         outdated.add_stale_epochs(epoch);
       } else if (!is_billable) {
         outdated.add_reassigned_epochs(epoch);
-      } else if (!is_shared || has_outdated_rules) {
+      } else if (has_outdated_rules) {
         outdated.add_provisional_epochs(epoch);
       }
       continue;
@@ -106,21 +102,6 @@ pb::EpochTotalsList TotalsUpdater::update_totals(const EpochRange& range, Accoun
     if (totals) store_.write_totals(*totals, saved->next_sequence);
   }
   return outdated;
-}
-
-// A size limit may have deleted the epochs before `first_shared_epoch` on the only reachable peer.
-// This replica's digests then stand in, because the totals themselves still come from a quorum.
-std::vector<EpochDigest> TotalsUpdater::read_digests(const EpochRange& range,
-                                                     Epoch first_shared_epoch) {
-  ObjectStore& store = context_.store;
-  if (range.first >= first_shared_epoch) return store.read_quorum_digests(range.first, range.last);
-  std::vector<EpochDigest> epochs =
-      store.list_local_epochs(range.first, std::min(range.last, first_shared_epoch - 1));
-  if (range.last >= first_shared_epoch) {
-    std::ranges::copy(store.read_quorum_digests(first_shared_epoch, range.last),
-                      std::back_inserter(epochs));
-  }
-  return epochs;
 }
 
 bool TotalsUpdater::has_port_accounts(const AccountTable& table) const {

@@ -35,7 +35,6 @@ class TotalsUpdater {
       const std::function<bool()>& should_defer = [] { return false; });
 
  private:
-  std::vector<EpochDigest> read_digests(const EpochRange& range, Epoch first_shared_epoch);
   bool has_port_accounts(const AccountTable& table) const;
   bool has_same_inputs(const TotalsHeader& saved, uint64_t digest, uint64_t previous_digest,
                        AccountTable& table) const;

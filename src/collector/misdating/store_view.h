@@ -13,7 +13,6 @@ class StoreView final : public ObjectStore {
   StoreView(ObjectStore& store, Dating dating) : store_(store), dating_(dating) {}
 
   Epoch get_first_served_epoch() override { return store_.get_first_served_epoch(); }
-  Epoch get_first_shared_epoch() override { return store_.get_first_shared_epoch(); }
   std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override {
     return store_.list_local_epochs(first, last);
   }

@@ -92,8 +92,7 @@ class CollectorApi final : public ApiServices {
         subscription_(environment.arrivals, std::bind_front(&Pipeline::mark_outdated, &pipeline_)),
         summaries_(
             reports_, store_, pipeline_,
-            std::bind_front(count_cluster_bytes, std::cref(context_), std::ref(merge_service_)),
-            [get_health = environment.get_replica_health] { return get_health().majority_epoch; }),
+            std::bind_front(count_cluster_bytes, std::cref(context_), std::ref(merge_service_))),
         periods_(reports_, summaries_, store_,
                  std::bind_front(fetch_peer_summaries, std::cref(context_))),
         billing_(context_, coverage_, merge_service_),

@@ -41,7 +41,7 @@ MaintenanceOptions resolve_maintenance_options(const CollectorNodeOptions& optio
         std::filesystem::space(options.node.data_directory).capacity, used_bytes);
     if (maintenance.retention_bytes != UINT64_MAX) maintenance.min_retention_bytes = used_bytes;
   }
-  log_info("the store has {} bytes; above {} the oldest epochs are deleted", used_bytes,
+  log_info("the store has {} bytes; above {} it votes to delete the oldest epochs", used_bytes,
            maintenance.retention_bytes);
   return maintenance;
 }
@@ -103,13 +103,11 @@ void run_collector(const CollectorNodeOptions& options) {
   RevisionServer revisions(deployment, self, options.node.data_directory, runtime.get_transport());
   ShardConfirmation shard_confirmation(options.index, first_shard_epoch, revisions, replica);
   Timeline timeline(timing);
-  PhaseTimer phase_timer(timing, runtime.get_time_us(), [&](const Message& message) {
-    timeline.handle_message(runtime.get_time_us(), self, message);
-    runtime.send_to_collectors(message);
-  });
+  std::optional<PhaseTimer> phase_timer;  // Once the time is admitted.
   const auto record_phase = [&](Phase phase, Epoch epoch, bool is_complete) {
-    runtime.post_task(std::bind_front(&PhaseTimer::record_phase, &phase_timer,
-                                      runtime.get_time_us(), epoch, phase, is_complete));
+    runtime.post_task([&phase_timer, now_us = runtime.get_time_us(), epoch, phase, is_complete] {
+      if (phase_timer) phase_timer->record_phase(now_us, epoch, phase, is_complete);
+    });
   };
   std::optional<ApiHost> api;
   const absl::Cleanup stop_threads = [&] {
@@ -136,6 +134,10 @@ void run_collector(const CollectorNodeOptions& options) {
   RevisionFollower follower(loaded, self, runtime, apply_deployment, &revisions);
   // The API and the revisions are served meanwhile, but nothing is read from a quorum or written.
   if (!clock.wait_for_admission({&*api, &revisions, &follower})) return;
+  phase_timer.emplace(timing, runtime.get_time_us(), [&](const Message& message) {
+    timeline.handle_message(runtime.get_time_us(), self, message);
+    runtime.send_to_collectors(message);
+  });
   runtime.post_task([&] { store.open(); });
   runtime.run({&clock.get_agreement(), &replica, &versions, &*api, &revisions, &follower,
                &shard_confirmation, &timeline},

@@ -1,1 +1,1 @@
-add_module(MODULES common/batch TEST_MODULES common/upload)
+add_module(MODULES common/batch TEST_MODULES common/clock common/upload)

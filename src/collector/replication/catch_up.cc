@@ -18,7 +18,6 @@ CatchUp::CatchUp(const Timing& timing, LocalStore& store, PeerGroup& peers)
 void CatchUp::restart_sessions() {
   witness_.reset();
   startup_sessions_.clear();
-  first_undeleted_epoch_ = kFirstTimedEpoch;
   add_sessions(startup_sessions_, kFirstTimedEpoch, kLastEpoch);
   add_sessions(startup_sessions_, 0, kFirstTimedEpoch - 1);
 }
@@ -33,13 +32,6 @@ void CatchUp::add_lost_epochs(const EpochIntervals& epochs) {
   for (const auto& [begin, end] : epochs) add_sessions(loss_sessions_, begin, end - 1);
 }
 
-void CatchUp::add_reopened_epochs(Epoch first, Epoch end) {
-  if (first >= std::min(end, first_future_epoch_)) return;
-  reopening_us_ = store_.get_elapsed_us();
-  first_epoch_after_reopening_ = first_future_epoch_;
-  add_sessions(reopening_sessions_, first, end - 1);
-}
-
 void CatchUp::add_sessions(std::list<SyncSession>& sessions, Epoch first, Epoch last) {
   for (const ReplicaIndex peer : peers_.get_peers()) {
     sessions.emplace_back(SyncScope{SyncMode::kCatchUp, peer, first, last}, timing_, store_,
@@ -47,18 +39,17 @@ void CatchUp::add_sessions(std::list<SyncSession>& sessions, Epoch first, Epoch 
   }
 }
 
-bool CatchUp::accept_handover(ReplicaIndex witness, uint64_t witness_incarnation,
+void CatchUp::accept_handover(ReplicaIndex witness, uint64_t witness_incarnation,
                               EpochIntervals unproven_epochs) {
   if (witness_ || startup_sessions_.empty() ||
       witness_incarnation != peers_.get_incarnations()[witness]) {
-    return false;
+    return;
   }
   log_info("collector {} holds what this replica acknowledged before it stopped",
            peers_.get_collector_index(witness));
   witness_ = witness;
   witness_incarnation_ = witness_incarnation;
   unproven_epochs_ = std::move(unproven_epochs);
-  return true;
 }
 
 // A witness that restarts before its objects are copied may have lost them.
@@ -72,55 +63,30 @@ void CatchUp::check_witness() {
   }
 }
 
-// No replica acknowledges an object before its epoch begins, apart from fences. The start time is
-// derived from the present one, so that a clock that was wrong at the start has no lasting effect.
+// No replica acknowledges an object before its epoch begins. The start time is derived from the
+// present one, so that a peer whose clock is ahead, or a forward step, moves it too.
 void CatchUp::set_time(int64_t now_us) {
-  const int64_t elapsed_us = store_.get_elapsed_us();
-  const auto get_first_epoch_after = [&](int64_t event_us) {
-    const int64_t time_us = std::max<int64_t>(now_us - (elapsed_us - event_us), 0);
-    return timing_.get_epoch(time_us + 2 * timing_.get_guard_us()) + 1;
-  };
-  const bool is_held = !witness_ && elapsed_us - start_us_ < get_startup_hold_us(timing_);
-  first_future_epoch_ = get_first_epoch_after(elapsed_us);
-  first_own_epoch_ = is_held ? kLastEpoch + 1 : get_first_epoch_after(start_us_);
-  first_epoch_after_reopening_ = get_first_epoch_after(reopening_us_);
-}
-
-void CatchUp::add_repeated_epoch(Epoch last_repeated_epoch) {
-  last_repeated_epoch_ = std::max(last_repeated_epoch_, last_repeated_epoch);
-}
-
-bool CatchUp::has_pending_repeated_epoch(Epoch first, Epoch last) const {
-  const EpochIntervals epochs = normalize_ranges(
-      {{std::max(first, kFirstTimedEpoch), std::min(last, last_repeated_epoch_) + 1}});
-  return !epochs.empty() && std::ranges::any_of(startup_sessions_, [&](const SyncSession& session) {
-    const EpochIntervals pending_epochs = intersect_ranges(
-        epochs, normalize_ranges({{session.get_scope().first, session.get_pending_end()}}));
-    const bool is_replaced_by_witness = witness_ && session.get_scope().peer != witness_;
-    return !(is_replaced_by_witness ? intersect_ranges(pending_epochs, unproven_epochs_)
-                                    : pending_epochs)
-                .empty();
-  });
+  const int64_t uptime_us = store_.get_elapsed_us() - start_us_;
+  const bool is_held = !witness_ && uptime_us < get_startup_hold_us(timing_);
+  const int64_t latest_start_us = now_us - uptime_us + 2 * timing_.get_guard_us();
+  first_own_epoch_ = is_held ? kLastEpoch + 1 : timing_.get_epoch(latest_start_us) + 1;
 }
 
 void CatchUp::advance_sessions(int64_t now_us) {
   check_witness();
   size_t finished_count = 0;
-  for (std::list<SyncSession>* sessions :
-       {&startup_sessions_, &loss_sessions_, &reopening_sessions_}) {
+  for (std::list<SyncSession>* sessions : {&startup_sessions_, &loss_sessions_}) {
     finished_count += sessions->remove_if(std::mem_fn(&SyncSession::is_finished));
     for (SyncSession& session : *sessions) session.advance_sync(now_us);
   }
-  if (finished_count > 0 && startup_sessions_.empty() && loss_sessions_.empty() &&
-      reopening_sessions_.empty()) {
+  if (finished_count > 0 && startup_sessions_.empty() && loss_sessions_.empty()) {
     log_info("caught up with both replicas");
   }
 }
 
 void CatchUp::handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::SyncReply& reply) {
   check_witness();
-  for (std::list<SyncSession>* sessions :
-       {&startup_sessions_, &loss_sessions_, &reopening_sessions_}) {
+  for (std::list<SyncSession>* sessions : {&startup_sessions_, &loss_sessions_}) {
     for (SyncSession& session : *sessions) {
       if (!session.handle_reply(now_us, peer_incarnation, reply)) continue;
       EpochIntervals epochs = decode_epoch_intervals(reply.unreadable_epochs());
@@ -132,20 +98,9 @@ void CatchUp::handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::
     }
   }
   for (const SyncSession& session : startup_sessions_) {
-    if (first_undeleted_epoch_) {
-      first_undeleted_epoch_ = std::max(*first_undeleted_epoch_, session.get_first_shared_epoch());
-    }
     if (session.get_scope().peer != witness_) continue;
     first_witness_epoch_ = std::max(first_witness_epoch_, session.get_first_shared_epoch());
   }
-}
-
-std::optional<Epoch> CatchUp::take_first_undeleted_epoch() {
-  const auto is_copying = [](const SyncSession& session) {
-    return session.get_scope().first == kFirstTimedEpoch && !session.is_finished();
-  };
-  if (std::ranges::any_of(startup_sessions_, is_copying)) return std::nullopt;
-  return std::exchange(first_undeleted_epoch_, std::nullopt);
 }
 
 bool CatchUp::is_starting() const {
@@ -178,8 +133,7 @@ EpochIntervals CatchUp::list_pending_epochs(std::optional<ReplicaIndex> peer) co
   for (const SyncSession& session : startup_sessions_) {
     EpochIntervals epochs = list_epochs(session, first_own_epoch_);
     if (witness_ && session.get_scope().peer != witness_) {
-      const Epoch first_needed =
-          std::max(store_.get_first_shard_epoch(), store_.get_first_retained_epoch());
+      const Epoch first_needed = store_.get_first_shard_epoch();
       epochs = intersect_ranges(
           epochs, unite_ranges(unproven_epochs_, {{first_needed, first_witness_epoch_}}));
       epochs = subtract_ranges(epochs, {{kFirstTimedEpoch, first_needed}});
@@ -188,10 +142,6 @@ EpochIntervals CatchUp::list_pending_epochs(std::optional<ReplicaIndex> peer) co
   }
   for (const SyncSession& session : loss_sessions_) {
     pending_epochs = unite_ranges(pending_epochs, list_epochs(session, kLastEpoch + 1));
-  }
-  for (const SyncSession& session : reopening_sessions_) {
-    pending_epochs =
-        unite_ranges(pending_epochs, list_epochs(session, first_epoch_after_reopening_));
   }
   return pending_epochs;
 }
@@ -203,8 +153,7 @@ bool CatchUp::is_awaiting_readable_epoch(Epoch first, Epoch last, ReplicaIndex p
            first < session.get_pending_end();
   };
   return std::ranges::any_of(startup_sessions_, is_waiting) ||
-         std::ranges::any_of(loss_sessions_, is_waiting) ||
-         std::ranges::any_of(reopening_sessions_, is_waiting);
+         std::ranges::any_of(loss_sessions_, is_waiting);
 }
 
 bool CatchUp::has_pending_epoch(Epoch first, Epoch last, std::optional<ReplicaIndex> peer) const {

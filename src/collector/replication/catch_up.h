@@ -24,22 +24,14 @@ class CatchUp {
   // The same, and the epochs that have begun until now count as a former process's.
   void repeat_start();
   void add_lost_epochs(const EpochIntervals& epochs);
-  // Retention accepts the epochs in [first, end) again, after it had deleted them.
-  void add_reopened_epochs(Epoch first, Epoch end);
-  // Returns false if the handover is outdated, repeated or no longer needed.
-  bool accept_handover(ReplicaIndex witness, uint64_t witness_incarnation,
+  // Ignores a handover that is outdated, repeated or no longer needed.
+  void accept_handover(ReplicaIndex witness, uint64_t witness_incarnation,
                        EpochIntervals unproven_epochs);
   // Determines which epochs began before this process. `now_us` is the latest credible time.
   void set_time(int64_t now_us);
-  // See ReplicaState.
-  void add_repeated_epoch(Epoch last_repeated_epoch);
 
   void advance_sessions(int64_t now_us);
   void handle_reply(int64_t now_us, uint64_t peer_incarnation, const pb::SyncReply& reply);
-
-  // Returns a value once, when the timed epochs have been copied from both peers after the start:
-  // the first epoch that no replica has deleted.
-  std::optional<Epoch> take_first_undeleted_epoch();
 
   // False once the peers and writers have had time to state the incarnations of former processes.
   bool is_starting() const;
@@ -47,9 +39,6 @@ class CatchUp {
   // With `peer`, only the epochs that wait for that replica.
   EpochIntervals list_pending_epochs(std::optional<ReplicaIndex> peer = {}) const;
   bool has_pending_epoch(Epoch first, Epoch last, std::optional<ReplicaIndex> peer = {}) const;
-  // True if an epoch in [first, last] that add_repeated_epoch covers has not been copied from both
-  // peers. It may have begun before the start after all.
-  bool has_pending_repeated_epoch(Epoch first, Epoch last) const;
   // True if an epoch in [first, last] waits until `peer` can read it.
   bool is_awaiting_readable_epoch(Epoch first, Epoch last, ReplicaIndex peer) const;
 
@@ -64,15 +53,9 @@ class CatchUp {
   PeerGroup& peers_;
   int64_t start_us_;               // On the store's clock.
   EpochIntervals initial_epochs_;  // Those that the disk held at the start.
-  Epoch first_future_epoch_ = kLastEpoch + 1;
-  Epoch last_repeated_epoch_ = 0;
   Epoch first_own_epoch_ = kLastEpoch + 1;
   std::list<SyncSession> startup_sessions_;
-  std::optional<Epoch> first_undeleted_epoch_;
   std::list<SyncSession> loss_sessions_;
-  std::list<SyncSession> reopening_sessions_;
-  int64_t reopening_us_ = 0;  // On the store's clock.
-  Epoch first_epoch_after_reopening_ = kLastEpoch + 1;
   std::optional<ReplicaIndex> witness_;
   uint64_t witness_incarnation_ = 0;
   Epoch first_witness_epoch_ =

@@ -36,7 +36,7 @@ EpochIndex decode_summary(const pb::IndexSummary& summary) {
     index.segment_sizes[summary.segments(row)] = summary.segment_sizes(row);
   }
   if (summary.has_write_times()) {
-    index.write_times = {summary.write_times().object_us(), summary.write_times().fence_us()};
+    index.write_time_us = summary.write_times().object_us();
   }
   return index;
 }
@@ -81,9 +81,8 @@ void write_index_file(Disk& disk, Epoch epoch, const EpochIndex& index) {
   summary.set_format_version(kFormatVersion);
   summary.set_digest(index.digest);
   summary.set_object_count(index.object_count);
-  if (index.write_times) {
-    summary.mutable_write_times()->set_object_us(index.write_times->object_us);
-    summary.mutable_write_times()->set_fence_us(index.write_times->fence_us);
+  if (index.write_time_us) {
+    summary.mutable_write_times()->set_object_us(*index.write_time_us);
   }
   for (const auto& [segment, size] : index.segment_sizes) {
     summary.add_segments(segment);

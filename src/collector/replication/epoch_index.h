@@ -25,20 +25,13 @@ struct IndexEntry {
 using IndexEntries = std::map<ObjectId, IndexEntry>;
 using SegmentSizes = std::map<uint32_t, uint64_t>;
 
-// When an epoch last received an object of any kind, and a fence. See LocalStore::get_elapsed_us.
-struct WriteTimes {
-  static constexpr int64_t kNeverUs = INT64_MIN / 2;
-
-  int64_t object_us = kNeverUs;
-  int64_t fence_us = kNeverUs;
-};
-
 struct EpochIndex {
   SegmentSizes segment_sizes;
   uint64_t digest = 0;
   size_t object_count = 0;
   IndexEntries entries;
-  std::optional<WriteTimes> write_times;
+  // When the newest object first reached any replica, or later, on the store's clock.
+  std::optional<int64_t> write_time_us;
 };
 
 enum class IndexParts { kWithoutEntries, kAll };

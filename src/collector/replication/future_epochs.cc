@@ -17,7 +17,7 @@ std::vector<std::string> list_future_store_paths(Disk& disk, const Timing& timin
       paths.push_back(get_epoch_directory(epoch));
     }
   }
-  if (hides_present(read_retention_marker(disk).expiry_boundary, open_epoch)) {
+  if (hides_present(read_retention_marker(disk), open_epoch)) {
     paths.emplace_back(kRetentionMarkerDirectory);
   }
   return paths;

@@ -7,12 +7,10 @@ namespace {
 
 constexpr int64_t kHandoverTimeoutUs = 10 * kSecondUs;
 
-pb::HandoverProof encode_proof(const EpochIntervals& unproven_epochs, Epoch first_copied_epoch,
-                               Epoch expiry_boundary) {
+pb::HandoverProof encode_proof(const EpochIntervals& unproven_epochs, Epoch first_copied_epoch) {
   pb::HandoverProof proof;
   *proof.mutable_unproven_epochs() = encode_epoch_intervals(
       unite_ranges(unproven_epochs, {{kFirstTimedEpoch, first_copied_epoch}}));
-  proof.set_expiry_boundary(expiry_boundary);
   return proof;
 }
 
@@ -25,16 +23,12 @@ HandoverSender::HandoverSender(const Timing& timing, const LocalStore& store, Pe
       start_us_(store.get_elapsed_us()),
       reply_us_(start_us_) {}
 
-void HandoverSender::send_requests(const EpochIntervals& pending_epochs, Epoch expiry_boundary) {
+void HandoverSender::send_requests(const EpochIntervals& pending_epochs) {
   pb::Replication message;
   pb::HandoverRequest& request = *message.mutable_handover_request();
   if (witness_) {
-    // The witness cannot copy what this replica has deleted, or has not caught up on as expired.
-    const auto [evicted_begin, evicted_end] = store_.get_evicted_epochs();
-    *request.mutable_proof() =
-        encode_proof(unite_ranges(pending_epochs, {{evicted_begin, evicted_end}}),
-                     std::max(store_.get_first_retained_epoch(), store_.get_first_shard_epoch()),
-                     expiry_boundary);
+    // The witness cannot copy what has expired.
+    *request.mutable_proof() = encode_proof(pending_epochs, store_.get_first_shard_epoch());
   }
   for (const ReplicaIndex peer : peers_.get_peers()) {
     if (!witness_ || peer == witness_) peers_.send_message(peer, message);
@@ -68,8 +62,7 @@ void HandoverWitness::handle_request(ReplicaIndex peer, uint64_t incarnation,
       const SyncSession session({SyncMode::kCatchUp, peer, 0, kLastEpoch}, timing_, store_, peers_);
       handovers_.emplace(peer, Handover{session, peers_.get_own_incarnation(), incarnation,
                                         store_.get_elapsed_us(),
-                                        decode_epoch_intervals(request.proof().unproven_epochs()),
-                                        request.proof().expiry_boundary()});
+                                        decode_epoch_intervals(request.proof().unproven_epochs())});
     }
     reply.set_is_complete(handovers_.at(peer).session.is_finished());
   }
@@ -122,8 +115,7 @@ std::optional<pb::HandoverProof> HandoverWitness::find_proof(ReplicaIndex peer,
     return std::nullopt;
   }
   const Handover& handover = entry->second;
-  return encode_proof(handover.unproven_epochs, handover.session.get_first_shared_epoch(),
-                      handover.expiry_boundary);
+  return encode_proof(handover.unproven_epochs, handover.session.get_first_shared_epoch());
 }
 
 }  // namespace flowstitch::collector

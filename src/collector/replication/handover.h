@@ -12,7 +12,7 @@ class HandoverSender {
   HandoverSender(const Timing& timing, const LocalStore& store, PeerGroup& peers);
 
   // `pending_epochs` are those in which the replica has not caught up.
-  void send_requests(const EpochIntervals& pending_epochs, Epoch expiry_boundary);
+  void send_requests(const EpochIntervals& pending_epochs);
   void handle_reply(ReplicaIndex peer, const pb::HandoverReply& reply);
   bool is_complete() const { return is_complete_; }
   bool has_timed_out() const;
@@ -48,7 +48,6 @@ class HandoverWitness {
     uint64_t sender_incarnation = 0;
     int64_t start_us = 0;  // On the store's clock. The sender stopped later.
     EpochIntervals unproven_epochs;
-    Epoch expiry_boundary = 0;
     std::optional<uint64_t> successor_incarnation;
   };
 

@@ -8,7 +8,6 @@
 #include "common/base/error.h"
 #include "common/base/invariant.h"
 #include "common/base/parallel.h"
-#include "common/protocol/fence.h"
 #include "common/storage/readable_memory.h"
 
 namespace flowstitch::collector {
@@ -22,22 +21,6 @@ constexpr int kMaxIndexWriteCount = 64;
 constexpr int64_t kMaxRetryDurationUs = kSecondUs;
 // A snapshot's copies stay correct. Verifying the disk again only starts a repair before the scrub.
 constexpr int64_t kVerificationIntervalUs = kSecondUs;
-
-// The oldest retained epoch is not served, because merge needs an epoch's predecessor.
-Epoch skip_oldest_epoch(Epoch first_retained_epoch) {
-  return first_retained_epoch > kFirstTimedEpoch ? first_retained_epoch + 1 : kFirstTimedEpoch;
-}
-
-WriteTimes compute_write_times(int64_t elapsed_us, std::span<const ObjectRecord> records) {
-  WriteTimes times;
-  for (const ObjectRecord& record : records) {
-    const int64_t time_us = elapsed_us - record.min_age_us;
-    times.object_us = std::max(times.object_us, time_us);
-    if (record.info.id.kind == ObjectKind::kFence)
-      times.fence_us = std::max(times.fence_us, time_us);
-  }
-  return times;
-}
 
 // Empty if the readable `record` is corrupt. A mapping shows later changes of its file, so readers
 // get a copy, which is the one in `cached` if that has the object.
@@ -89,38 +72,42 @@ LocalStore::LocalStore(Disk& disk, StoreOptions options)
     if (stored.has_unreadable_data()) set_unreadable(epoch, true);
     measure_epoch(epoch);
   }
-  const RetentionMarker marker = read_retention_marker(disk_);
-  first_retained_epoch_ = marker.first_retained_epoch;
-  first_undeleted_epoch_ = marker.first_undeleted_epoch;
-  expiry_boundary_ = marker.expiry_boundary;
+  first_retained_epoch_ = marked_epoch_ = read_retention_marker(disk_);
+  // A crash may have come between an expiry object and its marker.
+  for (const EpochSelection& newest :
+       select_epochs(kFirstTimedEpoch, UINT64_MAX, kProtectedEpochCount)) {
+    for (const ObjectId& id : list_ids(newest.epoch, ObjectKind::kExpiry)) {
+      saved_expiry_ = std::max(saved_expiry_.load(), decode_expiry_id(id));
+    }
+  }
   start_clock();
 }
 
 void LocalStore::start_clock() {
   int64_t start_us = 0;
   for (const auto& [epoch, stored] : epochs_) {
-    start_us = std::max(start_us, stored.get_write_times().value_or(WriteTimes()).object_us);
+    start_us = std::max(start_us, stored.get_write_time_us().value_or(0));
   }
   clock_origin_us_ = options_.read_monotonic_us() - start_us;
 
   // Releases up to 0.3.0 stored no write times. Each later epoch that they stored took one epoch of
   // real time, apart from the open one and those that hold only fences.
-  int64_t later_epoch_count = -static_cast<int64_t>(kMaxFenceLeadEpochCount);
+  constexpr int64_t kFenceLeadEpochCount = 3;
+  int64_t later_epoch_count = -kFenceLeadEpochCount;
   for (auto& [epoch, stored] : epochs_ | std::views::reverse) {
     if (unindexed_epochs_.contains(epoch)) {  // The index file was missing or outdated.
-      stored.add_write_times({start_us, start_us});
-    } else if (!stored.get_write_times() && stored.get_object_count() > 0) {
+      stored.raise_write_time(start_us);
+    } else if (!stored.get_write_time_us() && stored.get_object_count() > 0) {
       const int64_t time_us = -std::max<int64_t>(later_epoch_count++, 0) * options_.timing.epoch_us;
-      stored.add_write_times({time_us, time_us});
+      stored.raise_write_time(time_us);
     }
   }
 }
 
-int64_t LocalStore::get_min_age_us(const ObjectId& id) {
-  const auto times =
-      visit_epoch(id.epoch, [](StoredEpoch& stored) { return stored.get_write_times(); });
-  if (!times) return 0;
-  return get_elapsed_us() - (id.kind == ObjectKind::kFence ? times->fence_us : times->object_us);
+int64_t LocalStore::get_min_age_us(Epoch epoch) {
+  const auto time_us =
+      visit_epoch(epoch, [](StoredEpoch& stored) { return stored.get_write_time_us(); });
+  return time_us ? get_elapsed_us() - *time_us : 0;
 }
 
 std::vector<EpochSelection> LocalStore::select_epochs(Epoch first, Epoch last, size_t max_count) {
@@ -132,14 +119,6 @@ std::vector<EpochSelection> LocalStore::select_epochs(Epoch first, Epoch last, s
   }
   std::ranges::reverse(selections);
   return selections;
-}
-
-Epoch LocalStore::find_first_timed_epoch() const {
-  const std::scoped_lock lock(mutex_);
-  const auto entry =
-      std::find_if(epochs_.lower_bound(first_retained_epoch_), epochs_.end(),
-                   [](const auto& candidate) { return candidate.second.get_object_count() > 0; });
-  return entry == epochs_.end() ? UINT64_MAX : entry->first;
 }
 
 uint64_t LocalStore::sum_digests(Epoch first, Epoch last) const {
@@ -350,32 +329,14 @@ void LocalStore::reopen_epoch(Epoch epoch) {
   if (is_readable) options_.handle_arrival(epoch);
 }
 
-bool LocalStore::is_deleted(Epoch epoch) const {
-  return is_expired(epoch, first_retained_epoch_) || has_evicted_epoch(epoch, epoch);
+// The oldest retained epoch is not served, because merge needs an epoch's predecessor.
+Epoch LocalStore::get_first_served_epoch() const {
+  const Epoch first = get_first_shard_epoch();
+  return first > kFirstTimedEpoch ? first + 1 : kFirstTimedEpoch;
 }
-
-std::pair<Epoch, Epoch> LocalStore::get_evicted_epochs() const {
-  const std::scoped_lock lock(mutex_);
-  return {evicted_begin_, evicted_end_};
-}
-
-bool LocalStore::has_evicted_epoch(Epoch first, Epoch last) const {
-  const auto [begin, end] = get_evicted_epochs();
-  return std::max(first, begin) < end && begin <= last;
-}
-
-Epoch LocalStore::find_first_continuous_epoch(Epoch open_epoch) {
-  const Epoch last_deleted = first_undeleted_epoch_ - 1;
-  const bool has_gap = last_deleted >= first_retained_epoch_ && last_deleted < open_epoch &&
-                       select_epochs(last_deleted, last_deleted).empty();
-  return std::max(get_first_served_epoch(), has_gap ? skip_oldest_epoch(last_deleted + 1) : 0);
-}
-
-Epoch LocalStore::get_first_served_epoch() const { return skip_oldest_epoch(first_shard_epoch_); }
 
 std::vector<EpochDigest> LocalStore::list_served_epochs(Epoch first, Epoch last) {
-  const Epoch first_listed =
-      std::max(get_first_served_epoch(), skip_oldest_epoch(first_retained_epoch_));
+  const Epoch first_listed = get_first_served_epoch();
   std::vector<EpochDigest> digests;
   for (const EpochSelection& selection : select_epochs(first, last)) {
     if (is_expired(selection.epoch, first_listed)) continue;
@@ -452,7 +413,11 @@ void LocalStore::append_to_segment(Epoch epoch, std::span<const ObjectRecord> re
   visit_epoch(epoch, [&](StoredEpoch& stored) {
     unindexed_epochs_.insert(epoch);
     stored.add_objects(segment.number, segment.size, locations);
-    stored.add_write_times(compute_write_times(get_elapsed_us(), records));
+    const int64_t elapsed_us = get_elapsed_us();
+    for (const ObjectRecord& record : records) {
+      stored.raise_write_time(elapsed_us - record.min_age_us);
+      saved_expiry_ = std::max(saved_expiry_.load(), decode_expiry_id(record.info.id));
+    }
     return resized_epochs_.insert(epoch).second;
   });
   options_.handle_arrival(epoch);
@@ -522,9 +487,9 @@ std::vector<EpochUsage> LocalStore::measure_epochs() {
   const std::scoped_lock lock(mutex_);
   std::vector<EpochUsage> usages;
   for (const auto& [epoch, stored] : epochs_) {
-    const std::optional<WriteTimes>& times = stored.get_write_times();
-    if (epoch < first_retained_epoch_ || !times) continue;
-    usages.push_back({epoch, epoch_bytes_[epoch].used_bytes, elapsed_us - times->object_us});
+    const std::optional<int64_t> time_us = stored.get_write_time_us();
+    if (epoch < first_retained_epoch_ || !time_us) continue;
+    usages.push_back({epoch, epoch_bytes_[epoch].used_bytes, elapsed_us - *time_us});
   }
   return usages;
 }
@@ -537,55 +502,37 @@ uint64_t LocalStore::count_unremoved_bytes() const {
   return byte_count;
 }
 
-void LocalStore::set_first_retained_epoch(Epoch first) {
-  first_retained_epoch_ = first;
-  first_undeleted_epoch_ = std::max(first_undeleted_epoch_.load(), first);
-  mark_and_remove_epochs([this] { remove_unretained_epochs(); });
-}
-
-void LocalStore::save_expiry_boundary(Epoch boundary) {
-  if (boundary == expiry_boundary_) return;
-  write_retention_marker(disk_, {first_retained_epoch_, first_undeleted_epoch_, boundary});
-  expiry_boundary_ = boundary;
-}
-
-void LocalStore::remove_unretained_epochs() {
-  for (auto entry = epoch_bytes_.lower_bound(kFirstTimedEpoch);
-       entry != epoch_bytes_.end() && entry->first < first_retained_epoch_;) {
-    remove_epoch((entry++)->first);
-  }
-}
-
-void LocalStore::evict_future_epoch(Epoch epoch) {
-  {
-    const std::scoped_lock lock(mutex_);
-    if (evicted_begin_ >= evicted_end_ || epoch < evicted_begin_) evicted_begin_ = epoch;
-    evicted_end_ = epoch + 1;
-  }
-  first_undeleted_epoch_ = std::max(first_undeleted_epoch_.load(), epoch + 1);
-  mark_and_remove_epochs([&] { remove_epoch(epoch); });
-}
-
-// Without the marker, a restarted replica takes a deleted epoch for an empty one, and merges its
-// successor without it. So the marker comes first, unless the disk is too full for it.
-void LocalStore::mark_and_remove_epochs(const std::function<void()>& remove_epochs) {
-  const RetentionMarker marker{first_retained_epoch_, first_undeleted_epoch_, expiry_boundary_};
-  bool is_marked = true;
+// A replica that forgot the expiry would take a deleted epoch for an empty one. So it is saved
+// first, unless the disk is too full for that.
+std::vector<Epoch> LocalStore::remove_expired_epochs(Epoch open_epoch) {
+  const Epoch first = first_retained_epoch_;
+  bool is_saved = true;
   try {
-    write_retention_marker(disk_, marker);
+    save_expiry(open_epoch, first);
   } catch (const Error&) {
-    is_marked = false;
+    is_saved = false;
   }
-  remove_epochs();
-  if (!is_marked) write_retention_marker(disk_, marker);
+  std::vector<Epoch> removed_epochs;
+  for (auto entry = epoch_bytes_.lower_bound(kFirstTimedEpoch);
+       entry != epoch_bytes_.end() && entry->first < first;) {
+    const Epoch epoch = (entry++)->first;
+    if (remove_epoch(epoch)) removed_epochs.push_back(epoch);
+  }
+  if (!is_saved) save_expiry(open_epoch, first);
+  return removed_epochs;
 }
 
-void LocalStore::admit_epochs_before(Epoch end) {
-  const std::scoped_lock lock(mutex_);
-  evicted_begin_ = std::max(evicted_begin_, end);
+void LocalStore::save_expiry(Epoch open_epoch, Epoch first_retained_epoch) {
+  if (marked_epoch_ < first_retained_epoch) {
+    write_retention_marker(disk_, first_retained_epoch);
+    marked_epoch_ = first_retained_epoch;
+  }
+  // The marker alone is one vote. It may date from a wrong time that the peers have since reset.
+  const Epoch agreed_epoch = agreed_expiry_;
+  if (saved_expiry_ < agreed_epoch) write_objects({make_expiry_object(open_epoch, agreed_epoch)});
 }
 
-void LocalStore::remove_epoch(Epoch epoch) {
+bool LocalStore::remove_epoch(Epoch epoch) {
   CHECK_INVARIANT(epoch >= kFirstTimedEpoch, "retention deletes the permanent partition {}", epoch);
   {
     const std::scoped_lock lock(mutex_);
@@ -601,10 +548,12 @@ void LocalStore::remove_epoch(Epoch epoch) {
     disk_.remove_path(get_epoch_directory(epoch));
   } catch (const Error& error) {
     log_error("{}; retention continues with the other epochs", error.what());
-    return measure_epoch(epoch);
+    measure_epoch(epoch);
+    return false;
   }
   set_epoch_usage(epoch, {});
   epoch_bytes_.erase(epoch);
+  return true;
 }
 
 std::optional<StoredEpoch::Index> LocalStore::limit_loaded_indexes(Epoch used_epoch) {

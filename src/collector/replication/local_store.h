@@ -38,13 +38,11 @@ class LocalStore {
   // The store's clock. It resumes at the last stored write time and stands still between processes,
   // so it never advances faster than real time, whatever the wall clock does.
   int64_t get_elapsed_us() const { return options_.read_monotonic_us() - clock_origin_us_; }
-  // A lower bound on the real time since any replica received the object `id`.
-  int64_t get_min_age_us(const ObjectId& id);
+  // A lower bound on the real time since any replica received an object of `epoch`.
+  int64_t get_min_age_us(Epoch epoch);
 
   // The newest `max_count` non-empty epochs in [first, last], ascending.
   std::vector<EpochSelection> select_epochs(Epoch first, Epoch last, size_t max_count = SIZE_MAX);
-  // The first retained one that has objects; UINT64_MAX if there is none.
-  Epoch find_first_timed_epoch() const;
   uint64_t sum_digests(Epoch first, Epoch last) const;
   // The objects of one epoch and their sorted ids, at the same moment.
   std::pair<EpochSelection, std::vector<ObjectId>> read_inventory(Epoch epoch);
@@ -78,21 +76,22 @@ class LocalStore {
   // Gives up the unreadable data of the epochs in [first, end), unless get_loss_count has risen
   // above `loss_count`.
   void forget_unreadable_data(Epoch first, Epoch end, uint64_t loss_count);
-  // Earlier timed epochs have been deleted.
+  // The earlier timed epochs have expired on the shard. This replica neither stores nor fetches
+  // their objects.
   Epoch get_first_retained_epoch() const { return first_retained_epoch_; }
-  // True if this replica neither stores nor fetches objects of `epoch`.
-  bool is_deleted(Epoch epoch) const;
-  // The future epochs in [first, second) have been deleted.
-  std::pair<Epoch, Epoch> get_evicted_epochs() const;
-  bool has_evicted_epoch(Epoch first, Epoch last) const;
-  // A replica can hold earlier epochs than one that it has deleted, after a clock step. Returns the
-  // first served epoch after all such deletions before `open_epoch`.
-  Epoch find_first_continuous_epoch(Epoch open_epoch);
-  // The earlier timed epochs have expired on the shard, although this replica may still hold them.
-  Epoch get_first_shard_epoch() const { return first_shard_epoch_; }
-  void set_first_shard_epoch(Epoch epoch) { first_shard_epoch_ = epoch; }
-  // See RetentionMarker.
-  Epoch get_expiry_boundary() const { return expiry_boundary_; }
+  bool is_deleted(Epoch epoch) const { return is_expired(epoch, first_retained_epoch_); }
+  // Only for the replica's own thread, once two replicas have voted for `end`.
+  void expire_epochs_before(Epoch end) {
+    agreed_expiry_ = std::max(agreed_expiry_.load(), end);
+    first_retained_epoch_ = std::max(first_retained_epoch_.load(), end);
+  }
+  // The greatest first retained epoch that an expiry object on this disk is known to state.
+  Epoch get_saved_expiry() const { return saved_expiry_; }
+  // The shard has no earlier timed epoch: they have expired, or precede an added shard.
+  Epoch get_first_shard_epoch() const {
+    return std::max<Epoch>(first_retained_epoch_, first_stored_epoch_);
+  }
+  void set_first_stored_epoch(Epoch epoch) { first_stored_epoch_ = epoch; }
   // See ObjectStore for both.
   Epoch get_first_served_epoch() const;
   std::vector<EpochDigest> list_served_epochs(Epoch first, Epoch last);
@@ -115,15 +114,8 @@ class LocalStore {
   std::vector<EpochUsage> measure_epochs();
   // The part of get_used_bytes that failed deletions have left behind.
   uint64_t count_unremoved_bytes() const;
-  // Deletes the timed epochs before `first`, or accepts those from `first` on again.
-  void set_first_retained_epoch(Epoch first);
-  void save_expiry_boundary(Epoch boundary);
-  // Completes a deletion that a crash or an error has interrupted.
-  void remove_unretained_epochs();
-  // Deletes `epoch`, which must be the first stored one from the last admit_epochs_before on.
-  void evict_future_epoch(Epoch epoch);
-  // Accepts objects again for the evicted epochs before `end`.
-  void admit_epochs_before(Epoch end);
+  // Saves the first retained epoch, and deletes the earlier ones that are left. Returns those.
+  std::vector<Epoch> remove_expired_epochs(Epoch open_epoch);
 
  private:
   struct OpenSegment {
@@ -148,8 +140,8 @@ class LocalStore {
   bool is_repair_readable(Epoch epoch, const std::string& path, uint64_t offset);
   std::optional<Epoch> take_unindexed_epoch();
   void measure_resized_epochs();
-  void mark_and_remove_epochs(const std::function<void()>& remove_epochs);
-  void remove_epoch(Epoch epoch);
+  void save_expiry(Epoch open_epoch, Epoch first_retained_epoch);
+  bool remove_epoch(Epoch epoch);
   std::optional<StoredEpoch::Index> limit_loaded_indexes(Epoch used_epoch);
 
   Disk& disk_;
@@ -157,9 +149,9 @@ class LocalStore {
   int64_t clock_origin_us_ = 0;
   std::atomic<uint64_t> loss_count_ = 0;
   std::atomic<Epoch> first_retained_epoch_ = kFirstTimedEpoch;
-  std::atomic<Epoch> first_undeleted_epoch_ = kFirstTimedEpoch;
-  std::atomic<Epoch> expiry_boundary_ = kFirstTimedEpoch;
-  std::atomic<Epoch> first_shard_epoch_ = kFirstTimedEpoch;
+  std::atomic<Epoch> first_stored_epoch_ = kFirstTimedEpoch;
+  std::atomic<Epoch> agreed_expiry_ = kFirstTimedEpoch;
+  std::atomic<Epoch> saved_expiry_ = kFirstTimedEpoch;
   std::atomic<uint64_t> used_bytes_ = 0;
   std::atomic<uint64_t> overhead_bytes_ = 0;
   SnapshotCache snapshots_;
@@ -172,8 +164,6 @@ class LocalStore {
   std::set<Epoch> suspended_repair_epochs_;
   std::set<Epoch> resized_epochs_;
   std::set<Epoch> unindexed_epochs_;
-  Epoch evicted_begin_ = 0;
-  Epoch evicted_end_ = 0;
 
   // Used only by the methods that change files. A process appends only to segments that it
   // created, so no record follows a torn one.
@@ -181,6 +171,7 @@ class LocalStore {
   std::set<Epoch> previously_resized_epochs_;
   std::map<Epoch, DiskUsage> epoch_bytes_;
   Epoch next_retried_epoch_ = 0;
+  Epoch marked_epoch_ = kFirstTimedEpoch;  // Of the retention marker.
 };
 
 }  // namespace flowstitch::collector

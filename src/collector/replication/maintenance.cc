@@ -5,58 +5,37 @@
 
 namespace flowstitch::collector {
 
-void Maintenance::handle_tick(int64_t now_us, const ShardClock& clock, bool has_write_error) {
-  // The schedule moves with a clock that is set back.
-  const int64_t step_us = now_us - std::exchange(last_tick_us_, now_us);
-  for (int64_t* time_us : {&next_retention_us_, &next_scrub_us_, &scrub_start_us_}) {
-    if (step_us < 0 && *time_us != INT64_MAX) *time_us += step_us;
-  }
-  if (next_retention_us_ != INT64_MAX && retention_.can_resume_deletion()) next_retention_us_ = 0;
-  if (now_us >= next_retention_us_) start_retention(clock, has_write_error);
-  if (retention_.get_expiry_boundary() != submitted_expiry_boundary_) start_boundary_write();
+void Maintenance::handle_tick(int64_t now_us) {
+  if (store_.get_first_retained_epoch() != removal_end_) start_removal(timing_.get_epoch(now_us));
+  if (now_us >= next_retention_us_) start_retention(timing_.get_epoch(now_us));
   if (now_us >= next_scrub_us_) start_scrub(now_us);
 }
 
-void Maintenance::raise_latest_epoch(Epoch epoch) {
-  if (epoch <= latest_epoch_) return;
-  latest_epoch_ = epoch;
+void Maintenance::start_removal(Epoch open_epoch) {
+  removal_end_ = store_.get_first_retained_epoch();
   write_executor_.submit_task(
-      [this, epoch] {
+      [this, open_epoch] {
         try {
-          write_latest_epoch(store_.get_disk(), epoch);
+          retention_.remove_expired_epochs(open_epoch);
         } catch (const Error& error) {
-          log_error("cannot save the latest epoch: {}", error.what());
+          log_error("cannot save the expiry of epochs: {}", error.what());
         }
       },
       [](int64_t /*end_us*/) {});
 }
 
-void Maintenance::start_boundary_write() {
-  submitted_expiry_boundary_ = retention_.get_expiry_boundary();
-  write_executor_.submit_task([this] { save_expiry_boundary(); }, [](int64_t /*end_us*/) {});
-}
-
-// Each retention run repeats a failed write.
-void Maintenance::save_expiry_boundary() {
-  try {
-    store_.save_expiry_boundary(retention_.get_expiry_boundary());
-  } catch (const Error& error) {
-    log_error("cannot save the first unexpired epoch: {}", error.what());
-  }
-}
-
-void Maintenance::start_retention(const ShardClock& clock, bool has_write_error) {
+void Maintenance::start_retention(Epoch open_epoch) {
   next_retention_us_ = INT64_MAX;
+  start_removal(open_epoch);  // Repeats one that has failed or was interrupted.
   write_executor_.submit_task(
-      [this, clock, has_write_error] {
+      [this, open_epoch] {
         try {
           store_.retry_unreadable_epochs();
-          retention_.apply_limits(clock, has_write_error);
+          retention_.update_vote(open_epoch);
           store_.write_index_files();
         } catch (const Error& error) {
           log_error("store maintenance failed: {}", error.what());
         }
-        save_expiry_boundary();
       },
       // One run falls on each epoch's start, and so frees space before the uploads.
       [this, interval_us = timing_.epoch_us / 4](int64_t end_us) {

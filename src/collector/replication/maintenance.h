@@ -1,6 +1,5 @@
 #pragma once
 
-#include "collector/replication/retention_marker.h"
 #include "collector/replication/retention_policy.h"
 #include "collector/replication/scrubber.h"
 #include "common/base/task_executor.h"
@@ -12,7 +11,8 @@ struct MaintenanceOptions {
   uint64_t retention_bytes = UINT64_MAX;
   uint64_t scrub_bytes_per_second = uint64_t{32} << 20;
   int64_t scrub_interval_us = 86'400 * kSecondUs;  // Least time between the starts of two passes.
-  // The file system's overhead counts against the part of retention_bytes above this value.
+  // The file system's overhead and the room for two epochs count against the part of
+  // retention_bytes above this value.
   uint64_t min_retention_bytes = UINT64_MAX;
 };
 
@@ -31,18 +31,13 @@ class Maintenance {
         write_executor_(write_executor),
         scrub_executor_(scrub_executor) {}
 
-  void handle_tick(int64_t now_us, const ShardClock& clock, bool has_write_error);
-  // See read_latest_epoch. A greater `epoch` is saved in the background.
-  Epoch get_latest_epoch() const { return latest_epoch_; }
-  void raise_latest_epoch(Epoch epoch);
+  void handle_tick(int64_t now_us);
   const RetentionPolicy& get_retention() const { return retention_; }
-  RetentionPolicy& get_retention() { return retention_; }
   uint64_t get_scrubbed_bytes() const { return scrubbed_bytes_; }
 
  private:
-  void start_retention(const ShardClock& clock, bool has_write_error);
-  void start_boundary_write();
-  void save_expiry_boundary();
+  void start_retention(Epoch open_epoch);
+  void start_removal(Epoch open_epoch);
   void restore_omitted_objects();
   void start_scrub(int64_t now_us);
 
@@ -53,13 +48,11 @@ class Maintenance {
   Scrubber scrubber_;
   TaskExecutor& write_executor_;
   TaskExecutor& scrub_executor_;
-  int64_t last_tick_us_ = 0;
   int64_t next_retention_us_ = 0;  // Both are INT64_MAX while their task runs.
   int64_t next_scrub_us_ = 0;
   int64_t scrub_start_us_ = 0;
   uint64_t scrubbed_bytes_ = 0;
-  Epoch latest_epoch_ = read_latest_epoch(store_.get_disk());
-  Epoch submitted_expiry_boundary_ = retention_.get_expiry_boundary();
+  Epoch removal_end_ = store_.get_first_retained_epoch();  // Of the last start_removal.
 };
 
 }  // namespace flowstitch::collector

@@ -91,7 +91,7 @@ void PeerGroup::send_fetch_requests(int64_t now_us) {
     for (auto entry = scheduled.begin();
          entry != scheduled.end() && requested.size() < kFetchWindow;) {
       const auto [id, due_us] = *entry++;
-      if (now_us < due_us && due_us - now_us <= retry_interval_us_) continue;
+      if (now_us < due_us) continue;
       scheduled.erase(id);
       if (is_requested(peer, id) || writer_.is_present(id)) continue;
       requested.insert(id);
@@ -163,7 +163,7 @@ void PeerGroup::send_copy(ReplicaIndex peer, const ObjectRecord& record, uint32_
       is_whole ? *message.mutable_copy() : *message.mutable_part()->mutable_object();
   copy.set_id(encode_object_id(record.info.id));
   copy.set_checksum(record.info.checksum);
-  copy.set_min_age_us(store_.get_min_age_us(record.info.id));
+  copy.set_min_age_us(store_.get_min_age_us(record.info.id.epoch));
   if (is_whole) return send_message(peer, std::move(message), record.content);
   offset = std::min(offset, record.info.size);
   message.mutable_part()->set_total_size(record.info.size);

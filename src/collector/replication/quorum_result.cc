@@ -13,13 +13,6 @@ void check_read_result(const LocalStore& store, const QuorumResult& result) {
   if (store.get_loss_count() != result.loss_count) {
     throw UnavailableError("this replica is restoring a corrupt object");
   }
-  if (has_served_epoch_before(store, result.first, result.last, result.first_shared_epoch) ||
-      store.has_evicted_epoch(result.first, result.last)) {
-    throw UnavailableError("the shard's retention changed during the request; retry");
-  }
-  if (lacks_served_epochs(store, result.first, result.last)) {
-    throw UnavailableError("{}", describe_deleted_epochs(store));
-  }
 }
 
 }  // namespace
@@ -66,17 +59,6 @@ bool has_same_objects(const QuorumResult& left, const QuorumResult& right) {
 bool has_served_epoch_before(const LocalStore& store, Epoch first, Epoch last, Epoch end) {
   first = std::max(first, store.get_first_shard_epoch());
   return first <= last && first < end;
-}
-
-bool lacks_served_epochs(const LocalStore& store, Epoch first, Epoch last) {
-  return has_served_epoch_before(store, first, last, store.get_first_retained_epoch());
-}
-
-std::string describe_deleted_epochs(const LocalStore& store) {
-  return fmt::format(
-      "this replica's size limit has deleted the epochs before {}; ask another replica of its "
-      "shard, or use a later `from`",
-      store.get_first_retained_epoch());
 }
 
 }  // namespace flowstitch::collector

@@ -17,8 +17,7 @@ struct QuorumResult {
   Epoch first_shared_epoch = 0;  // The selections omit the earlier timed epochs.
 };
 
-// Thread-safe. Throws UnavailableError if the read failed or an object has been lost or deleted
-// since.
+// Thread-safe. Throws UnavailableError if the read failed or an object has been lost since.
 std::vector<EpochSnapshotPointer> make_snapshots(LocalStore& store, const QuorumResult& result);
 // The same for the digests of the served epochs.
 std::vector<EpochDigest> make_digests(const LocalStore& store, const QuorumResult& result);
@@ -30,8 +29,5 @@ bool has_same_objects(const QuorumResult& left, const QuorumResult& right);
 
 // True if [first, last] has a timed epoch before `end` that has not expired on the shard.
 bool has_served_epoch_before(const LocalStore& store, Epoch first, Epoch last, Epoch end);
-// True if this replica has deleted epochs in [first, last] that the other two may still serve.
-bool lacks_served_epochs(const LocalStore& store, Epoch first, Epoch last);
-std::string describe_deleted_epochs(const LocalStore& store);
 
 }  // namespace flowstitch::collector

@@ -6,7 +6,6 @@
 
 #include "collector/replication/digest_comparison.h"
 #include "common/base/log.h"
-#include "common/protocol/fence.h"
 
 namespace flowstitch::collector {
 
@@ -28,26 +27,15 @@ Replica::Replica(const ReplicaOptions& options, const ReplicaEnvironment& enviro
       read_error_repair_(timing_, store_, peers_),
       witness_(timing_, store_, peers_) {
   set_shards(options.shards);
-  for (const ReplicaIndex peer : peers_.get_peers()) {
-    maintenance_.get_retention().set_peer_epochs(peer, {});
-  }
-  for (const EpochSelection& newest :
-       store_.select_epochs(kFirstTimedEpoch, kLastEpoch, kMaxFenceLeadEpochCount + 2)) {
-    if (!store_.list_ids(newest.epoch, ObjectKind::kManifest).empty()) {
-      latest_open_epoch_ = newest.epoch;
-    }
-  }
-  latest_open_epoch_ = std::max(latest_open_epoch_, maintenance_.get_latest_epoch());
-  latest_epoch_at_start_ = latest_open_epoch_;
   peers_.raise_own_incarnation(std::max<int64_t>(now_us, 1));
-  update_shared_state(now_us);
   add_sessions(anti_entropy_sessions_, SyncMode::kAntiEntropy, 0, kLastEpoch);
 }
 
 void Replica::set_shards(const ShardLayout& shards) {
   shards_ = shards;
   routers_with_more_shards_.clear();
-  first_stored_epoch_ = std::max(shards_.first_epochs.at(shard_), kFirstTimedEpoch + 1) - 1;
+  store_.set_first_stored_epoch(std::max(shards_.first_epochs.at(shard_), kFirstTimedEpoch + 1) -
+                                1);
 }
 
 void Replica::start_handover(std::function<void()> handle_end) {
@@ -66,37 +54,30 @@ void Replica::handle_message(int64_t now_us, NodeId source, const Message& messa
 }
 
 void Replica::handle_tick(int64_t now_us) {
+  const Epoch vote = maintenance_.get_retention().get_vote();
+  const bool is_new_vote = std::exchange(announced_vote_, vote) != vote;
   for (SyncSession& session : anti_entropy_sessions_) {
-    const int64_t idle_us = std::abs(now_us - session.get_progress_us());
+    const int64_t idle_us = now_us - session.get_progress_us();
     // Uploads for a new epoch wait for a peer's message.
     const bool is_new_epoch =
         !peer_states_.has_state_since(timing_.get_start_us(timing_.get_epoch(now_us)));
     const int64_t interval_us =
         is_new_epoch ? get_retry_interval_us(timing_) : timing_.epoch_us / 4;
-    if (session.is_finished() && idle_us >= interval_us) session.restart();
+    if (session.is_finished() && (is_new_vote || idle_us >= interval_us)) session.restart();
   }
   announce_configured_shards(now_us);
   advance_all(now_us);
   advance_handover();
-  if (can_answer(kFirstTimedEpoch, kLastEpoch)) {
-    maintenance_.raise_latest_epoch(
-        std::max(timing_.get_epoch(peer_states_.get_latest_time_us(now_us)),
-                 peer_states_.get_last_repeated_epoch()));
-  }
-  const ShardClock clock = peer_states_.get_shard_clock(now_us);
-  maintenance_.handle_tick(now_us, clock, !writer_.get_error().empty());
+  maintenance_.handle_tick(now_us);
   const std::scoped_lock lock(health_mutex_);
-  health_ = {.reachable_peer_count = peer_states_.count_reachable_peers(),
-             .is_caught_up = !handover_ && !catch_up_.has_pending_epoch(0, kLastEpoch),
-             .used_bytes = store_.get_used_bytes(),
-             .max_bytes = maintenance_.get_retention().get_max_bytes(),
-             .write_error = writer_.get_error(),
-             .first_continuous_epoch = store_.find_first_continuous_epoch(clock.open_epoch),
-             .open_epoch_start_us = timing_.get_start_us(clock.open_epoch),
-             .hides_present = hides_present(store_.get_first_retained_epoch(), clock.open_epoch),
-             .read_error = store_.find_read_error(0, kLastEpoch),
-             .first_shared_epoch = peer_states_.find_first_shared_epoch(),
-             .majority_epoch = clock.majority_epoch};
+  health_ = {
+      .reachable_peer_count = peer_states_.count_reachable_peers(),
+      .is_caught_up = !handover_ && !catch_up_.has_pending_epoch(0, kLastEpoch),
+      .used_bytes = store_.get_used_bytes(),
+      .max_bytes = maintenance_.get_retention().get_max_bytes(),
+      .write_error = writer_.get_error(),
+      .hides_present = hides_present(store_.get_first_retained_epoch(), timing_.get_epoch(now_us)),
+      .read_error = store_.find_read_error(0, kLastEpoch)};
 }
 
 void Replica::collect_metrics(Metrics& metrics) const {
@@ -107,7 +88,7 @@ void Replica::collect_metrics(Metrics& metrics) const {
              get_health().is_caught_up);
   add_metric("replica_write_failed", "1 if the last write failed", !writer_.get_error().empty());
   add_metric("replica_used_bytes", "Size of the stored epochs", store_.get_used_bytes());
-  add_metric("replica_limit_bytes", "Size above which the oldest epochs are deleted",
+  add_metric("replica_limit_bytes", "Size above which it votes to delete the oldest epochs",
              maintenance_.get_retention().get_max_bytes());
   add_metric("replica_early_deletions_total", "Epochs deleted before their retention age",
              maintenance_.get_retention().get_early_deletion_count());
@@ -128,60 +109,28 @@ void Replica::add_sessions(std::list<SyncSession>& sessions, SyncMode mode, Epoc
 }
 
 bool Replica::is_caught_up(Epoch first, Epoch last) const {
-  // Other threads change the store, so it may have changes that handle_losses has not seen yet.
-  const auto [evicted_begin, evicted_end] = handled_evicted_epochs_;
-  const bool has_unhandled_change =
-      store_.get_loss_count() != handled_loss_count_ ||
-      store_.get_first_retained_epoch() < handled_first_retained_epoch_ ||
-      (evicted_begin < evicted_end && store_.get_evicted_epochs().first != evicted_begin);
-  return !handover_ && !has_unhandled_change && !store_.has_evicted_epoch(first, last) &&
+  // Other threads change the store, so it may have losses that handle_losses has not seen yet.
+  return !handover_ && store_.get_loss_count() == handled_loss_count_ &&
          !catch_up_.has_pending_epoch(first, last);
 }
 
-// New objects of a repeated epoch are acknowledged nevertheless, so that no spool overflows.
-bool Replica::can_answer(Epoch first, Epoch last) const {
-  return is_caught_up(first, last) && !catch_up_.has_pending_repeated_epoch(first, last);
-}
-
-void Replica::update_expiry_boundary(const ShardClock& clock) {
-  RetentionPolicy& retention = maintenance_.get_retention();
-  is_withdrawing_expiry_ = is_withdrawing_expiry_ && catch_up_.is_starting();
-  if (is_withdrawing_expiry_ || peer_states_.has_peer_withdrawing_expiry()) {
-    return retention.withdraw_expiry_boundary();
-  }
-  retention.adopt_expiry_boundary(
-      peer_states_.compute_expiry_boundary(retention.get_first_unexpired_epoch()), clock);
-  // What one replica has deleted and no other holds has expired too, as after a restore.
-  const Epoch end = catch_up_.take_first_undeleted_epoch().value_or(kFirstTimedEpoch);
-  if (end > kFirstTimedEpoch && !catch_up_.has_pending_epoch(kFirstTimedEpoch, end - 1) &&
-      store_.select_epochs(kFirstTimedEpoch, end - 1, 1).empty() &&
-      store_.get_first_retained_epoch() == kFirstTimedEpoch) {
-    retention.adopt_expiry_boundary(end, clock);
+// Two votes expire epochs, and so does an object which states that they have.
+void Replica::expire_epochs(Epoch open_epoch) {
+  for (const Epoch end : {peer_states_.count_expiry_votes(maintenance_.get_retention().get_vote()),
+                          store_.get_saved_expiry()}) {
+    if (!hides_present(end, open_epoch)) store_.expire_epochs_before(end);
   }
 }
 
 void Replica::update_shared_state(int64_t now_us) {
-  update_expiry_boundary(peer_states_.get_shard_clock(now_us));
-  const Epoch first_unexpired_epoch = maintenance_.get_retention().get_first_unexpired_epoch();
+  expire_epochs(timing_.get_epoch(now_us));
   pb::ReplicaState state;
   state.set_time_us(now_us);
-  state.set_first_unexpired_epoch(first_unexpired_epoch);
+  state.set_first_unexpired_epoch(maintenance_.get_retention().get_vote());
   const Epoch next_epoch = timing_.get_epoch(now_us) + 1;
   update_announced_shard_count(next_epoch);
   state.set_shard_count(std::max(shards_.get_shard_count(next_epoch), announced_shard_count_));
-  state.set_is_withdrawing_expiry(is_withdrawing_expiry_);
-  const Epoch open_epoch = timing_.get_epoch(now_us);
-  latest_open_epoch_ = std::max(latest_open_epoch_, open_epoch);
-  if (open_epoch < latest_open_epoch_) last_repeated_epoch_ = latest_open_epoch_;
-  state.set_last_repeated_epoch(last_repeated_epoch_);
-  // A directory that was in use when the clocks reached that epoch is no empty disk or older
-  // backup.
-  if (const Epoch epoch = peer_states_.get_last_repeated_epoch(); epoch > latest_epoch_at_start_) {
-    catch_up_.add_repeated_epoch(epoch);
-  }
   peers_.set_own_state(std::move(state));
-  store_.set_first_shard_epoch(
-      std::max(peer_states_.compute_first_shard_epoch(first_unexpired_epoch), first_stored_epoch_));
   catch_up_.set_time(peer_states_.get_latest_time_us(now_us));
 }
 
@@ -221,7 +170,6 @@ bool Replica::lacks_added_shard() const {
 // Losing an object is a partial wipe: earlier acknowledgements no longer count, and the epoch needs
 // another catch-up.
 void Replica::handle_losses() {
-  handle_reopened_epochs();
   const uint64_t loss_count = store_.get_loss_count();
   if (std::exchange(handled_loss_count_, loss_count) == loss_count) return;
   peers_.raise_own_incarnation(peers_.get_own_incarnation() + 1);
@@ -232,16 +180,7 @@ void Replica::handle_losses() {
   for (QuorumRead& read : reads_) read.sessions.clear();
 }
 
-// Deleted epochs that retention accepts again need a catch-up too.
-void Replica::handle_reopened_epochs() {
-  const Epoch former_first =
-      std::exchange(handled_first_retained_epoch_, store_.get_first_retained_epoch());
-  catch_up_.add_reopened_epochs(handled_first_retained_epoch_, former_first);
-  const auto [begin, end] = std::exchange(handled_evicted_epochs_, store_.get_evicted_epochs());
-  catch_up_.add_reopened_epochs(begin, std::min(end, handled_evicted_epochs_.first));
-}
-
-// An incarnation begins as the start time. If the clock was set back across a restart, other nodes
+// An incarnation begins as the start time. If a former process had a later time, other nodes
 // know a greater one, and ignore this process until it exceeds that. Returns true if it had to.
 bool Replica::supersede_incarnation(uint64_t known_incarnation) {
   if (known_incarnation <= peers_.get_own_incarnation()) return false;
@@ -279,8 +218,7 @@ void Replica::advance_handover() {
   if (!handover_ || !handle_handover_end_) return;
   if (!handover_->is_complete()) {
     if (!handover_->has_timed_out()) {
-      return handover_->send_requests(catch_up_.list_pending_epochs(),
-                                      maintenance_.get_retention().get_expiry_boundary());
+      return handover_->send_requests(catch_up_.list_pending_epochs());
     }
     log_warning("no replica completed the handover, so the next start needs both other replicas");
   }
@@ -290,10 +228,6 @@ void Replica::advance_handover() {
 void Replica::handle_replication(int64_t now_us, NodeId source, const Message& message) {
   const ReplicaIndex peer = peers_.get_peer(source);
   const auto header = parse_proto<pb::Replication>(message.header.view());
-  // A new incarnation may have lost objects.
-  if (header.incarnation() > peers_.get_incarnations()[peer]) {
-    maintenance_.get_retention().set_peer_epochs(peer, {});
-  }
   peers_.register_incarnation(peer, header.incarnation());
   peer_states_.add_message(peer, header);
   update_shared_state(now_us);
@@ -341,7 +275,7 @@ void Replica::handle_sync_request(int64_t now_us, ReplicaIndex peer,
       subtract_ranges(intersect_ranges(unreadable_epochs, {{first, request.last_epoch() + 1}}),
                       {{kFirstTimedEpoch, reply.first_retained_epoch()}});
   *reply.mutable_unreadable_epochs() = encode_epoch_intervals(unreadable_epochs);
-  reply.set_is_caught_up(unreadable_epochs.empty() && can_answer(first, request.last_epoch()));
+  reply.set_is_caught_up(unreadable_epochs.empty() && is_caught_up(first, request.last_epoch()));
   if (auto proof = witness_.find_proof(peer, header.incarnation())) {
     *reply.mutable_handover() = std::move(*proof);
   }
@@ -355,19 +289,15 @@ void Replica::handle_sync_reply(int64_t now_us, ReplicaIndex peer, const pb::Rep
     return catch_up_.restart_sessions();
   }
   has_peer_confirmation_ = true;
-  if (reply.has_handover() && !handover_ &&
-      catch_up_.accept_handover(peer, header.incarnation(),
-                                decode_epoch_intervals(reply.handover().unproven_epochs()))) {
-    maintenance_.get_retention().adopt_expiry_boundary(reply.handover().expiry_boundary(),
-                                                       peer_states_.get_shard_clock(now_us));
+  if (reply.has_handover() && !handover_) {
+    catch_up_.accept_handover(peer, header.incarnation(),
+                              decode_epoch_intervals(reply.handover().unproven_epochs()));
   }
   catch_up_.handle_reply(now_us, header.incarnation(), reply);
   read_error_repair_.handle_reply(now_us, header.incarnation(), reply);
   witness_.handle_reply(now_us, header.incarnation(), reply);
   for (SyncSession& session : anti_entropy_sessions_) {
-    if (session.handle_reply(now_us, header.incarnation(), reply) && session.is_finished()) {
-      maintenance_.get_retention().set_peer_epochs(peer, session.get_selections());
-    }
+    session.handle_reply(now_us, header.incarnation(), reply);
   }
   for (QuorumRead& read : reads_) {
     for (SyncSession& session : read.sessions) {

@@ -36,6 +36,7 @@ class Replica final : public StateMachine {
  public:
   using QuorumHandler = std::function<void(int64_t now_us, QuorumResult result)>;
 
+  // `now_us` only chooses the incarnation, so it need not be admitted yet.
   Replica(const ReplicaOptions& options, const ReplicaEnvironment& environment, int64_t now_us);
 
   // See ObjectStore. Both call `handle_result` once, never from within the call.
@@ -74,15 +75,13 @@ class Replica final : public StateMachine {
 
   void add_sessions(std::list<SyncSession>& sessions, SyncMode mode, Epoch first, Epoch last);
   bool is_caught_up(Epoch first, Epoch last) const;
-  bool can_answer(Epoch first, Epoch last) const;
   void update_shared_state(int64_t now_us);
   void update_announced_shard_count(Epoch next_epoch);
   void save_announcement(int64_t now_us, const ShardAnnouncement& announcement);
   void announce_configured_shards(int64_t now_us);
   bool lacks_added_shard() const;
-  void update_expiry_boundary(const ShardClock& clock);
+  void expire_epochs(Epoch open_epoch);
   void handle_losses();
-  void handle_reopened_epochs();
   bool supersede_incarnation(uint64_t known_incarnation);
   void advance_all(int64_t now_us);
   void advance_handover();
@@ -92,8 +91,7 @@ class Replica final : public StateMachine {
   bool has_same_shards(const ObjectId& id, const pb::Upload& upload) const;
   bool has_other_first_epoch(const ObjectId& id, std::string_view content) const;
   bool is_deferred(int64_t now_us, const ObjectId& id);
-  bool is_refused(int64_t now_us, const ObjectId& id);
-  bool is_fenced(int64_t now_us, const ObjectId& id);
+  bool is_refused(const ObjectId& id);
   bool can_acknowledge(Epoch epoch) const;
   void request_deferred_uploads(int64_t now_us);
   void send_acknowledgements();
@@ -104,7 +102,7 @@ class Replica final : public StateMachine {
   void handle_sync_request(int64_t now_us, ReplicaIndex peer, const pb::Replication& header);
   void handle_sync_reply(int64_t now_us, ReplicaIndex peer, const pb::Replication& header);
 
-  bool is_premature(int64_t now_us, const ObjectId& id) const;
+  bool is_premature(const ObjectId& id) const;
   void advance_read(int64_t now_us, QuorumRead& read);
   bool is_conclusive(const QuorumRead& read, const SyncSession& session) const;
   bool is_waiting_for_disk(const QuorumRead& read) const;
@@ -115,7 +113,6 @@ class Replica final : public StateMachine {
   const Timing timing_;
   ShardLayout shards_;
   const uint16_t shard_;
-  Epoch first_stored_epoch_ = 0;  // The shard receives no earlier timed epoch.
   bool is_shard_confirmed_;
   uint64_t permanent_digest_ = 0;  // When announcements_ was read.
   std::vector<ShardAnnouncement> announcements_;
@@ -133,17 +130,9 @@ class Replica final : public StateMachine {
   std::optional<HandoverSender> handover_;
   std::function<void()> handle_handover_end_;
 
-  // See ReplicaState. The operator removes the marker to get deleted epochs back.
-  bool is_withdrawing_expiry_ = store_.get_first_retained_epoch() == kFirstTimedEpoch &&
-                                store_.get_expiry_boundary() == kFirstTimedEpoch &&
-                                !store_.select_epochs(kFirstTimedEpoch, kLastEpoch, 1).empty();
   bool has_peer_confirmation_ = false;  // A peer has known this process as the newest one.
-  Epoch latest_open_epoch_ = 0;         // By this replica's clock or latest_epoch_at_start_.
-  Epoch latest_epoch_at_start_ = 0;     // By the directory's records and its marker.
-  Epoch last_repeated_epoch_ = 0;       // See ReplicaState.
   uint64_t handled_loss_count_ = 0;
-  Epoch handled_first_retained_epoch_ = store_.get_first_retained_epoch();
-  std::pair<Epoch, Epoch> handled_evicted_epochs_;
+  Epoch announced_vote_ = 0;  // When the anti-entropy sessions last restarted.
   std::list<SyncSession> anti_entropy_sessions_;
   std::list<QuorumRead> reads_;
   std::set<std::pair<ObjectId, NodeId>> unanswered_uploads_;

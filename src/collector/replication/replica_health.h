@@ -13,13 +13,9 @@ struct ReplicaHealth {
   bool is_caught_up = false;
   uint64_t used_bytes = 0;
   uint64_t max_bytes = UINT64_MAX;
-  std::string write_error;                      // Empty unless the last write failed.
-  Epoch first_continuous_epoch = 0;             // See LocalStore::find_first_continuous_epoch.
-  int64_t open_epoch_start_us = 0;              // By PeerStates::get_shard_clock.
-  bool hides_present = false;                   // Retention is ahead of the clock, so uploads wait.
-  std::string read_error;                       // Empty unless an epoch has unreadable data.
-  Epoch first_shared_epoch = kFirstTimedEpoch;  // See ObjectStore.
-  Epoch majority_epoch = 0;                     // See ShardClock.
+  std::string write_error;     // Empty unless the last write failed.
+  bool hides_present = false;  // Retention is ahead of the clock, so uploads wait.
+  std::string read_error;      // Empty unless an epoch has unreadable data.
   // Empty unless a call of the disk has been blocked for a long time. The replica's own thread may
   // be the blocked one, so its host sets this.
   std::string stall_error;

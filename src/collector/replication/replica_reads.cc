@@ -28,20 +28,19 @@ void Replica::read_quorum(int64_t now_us, Epoch first, Epoch last, QuorumHandler
 void Replica::write_quorum(int64_t now_us, const StoredObject& object,
                            QuorumHandler handle_result) {
   reads_.push_back({object.id.epoch, object.id.epoch, std::move(handle_result), now_us, object.id});
-  reads_.back().is_premature = is_premature(now_us, object.id);
+  reads_.back().is_premature = is_premature(object.id);
   if (reads_.back().is_premature) return;
   writer_.add_object(now_us, object.id, object.content, compute_checksum(object.content.view()));
 }
 
 // A clock that is ahead would state today's versions and fences for an epoch in which others apply.
-bool Replica::is_premature(int64_t now_us, const ObjectId& id) const {
-  const Epoch epoch = std::min(id.epoch, timing_.get_epoch(now_us));
+bool Replica::is_premature(const ObjectId& id) const {
   return (id.kind == ObjectKind::kVersion || id.kind == ObjectKind::kFence) &&
-         !peer_states_.has_state_since(timing_.get_start_us(epoch));
+         !peer_states_.has_state_since(timing_.get_start_us(id.epoch));
 }
 
 void Replica::advance_read(int64_t now_us, QuorumRead& read) {
-  if (!can_answer(read.first, read.last)) return read.sessions.clear();
+  if (!is_caught_up(read.first, read.last)) return read.sessions.clear();
   if (read.sessions.empty() && (!read.written_id || store_.contains_object(*read.written_id))) {
     add_sessions(read.sessions, SyncMode::kQuorumRead, read.first, read.last);
     if (read.written_id && !read.local_write_end_us) read.local_write_end_us = now_us;
@@ -49,14 +48,15 @@ void Replica::advance_read(int64_t now_us, QuorumRead& read) {
   for (SyncSession& session : read.sessions) session.advance_sync(now_us);
 }
 
-// A peer cannot confirm the epochs that it has deleted, so those need the other peer. A read omits
-// the expired epochs, but a write needs both copies even in one of those.
+// A peer cannot confirm the epochs that it has deleted. It may know of an expiry first, or be of
+// release 0.6.0, which deletes by its own limit. A read omits the expired epochs, but a write needs
+// both copies even in one of those.
 bool Replica::is_conclusive(const QuorumRead& read, const SyncSession& session) const {
   if (read.written_id && (is_expired(read.written_id->epoch, session.get_first_shared_epoch()) ||
                           !store_.contains_object(*read.written_id))) {
     return false;
   }
-  return session.is_finished() && !lacks_served_epochs(store_, read.first, read.last) &&
+  return session.is_finished() &&
          !has_served_epoch_before(store_, read.first, read.last, session.get_first_shared_epoch());
 }
 
@@ -111,15 +111,11 @@ std::optional<QuorumResult> Replica::get_read_result(int64_t now_us, const Quoru
 
 std::string Replica::describe_read_failure(const QuorumRead& read) const {
   if (handover_) return "the collector is stopping";
-  if (lacks_served_epochs(store_, read.first, read.last)) return describe_deleted_epochs(store_);
-  if (store_.has_evicted_epoch(read.first, read.last)) {
-    return "this replica's size limit has deleted some of these epochs, which have not begun yet";
-  }
   if (const std::string error = store_.find_read_error(read.first, read.last); !error.empty()) {
     return fmt::format("{}; make the file readable, or remove it if it is lost", error);
   }
   if (!writer_.get_error().empty()) return writer_.get_error();
-  const bool is_catching_up = !can_answer(read.first, read.last);
+  const bool is_catching_up = !is_caught_up(read.first, read.last);
   std::vector<uint16_t> silent_collectors;
   for (const ReplicaIndex peer : peers_.get_peers()) {
     if (catch_up_.is_awaiting_readable_epoch(read.first, read.last, peer)) {
@@ -128,9 +124,8 @@ std::string Replica::describe_read_failure(const QuorumRead& read) const {
           "the file",
           peers_.get_collector_index(peer));
     }
-    const bool is_needed = !is_catching_up ||
-                           catch_up_.has_pending_epoch(read.first, read.last, peer) ||
-                           catch_up_.has_pending_repeated_epoch(read.first, read.last);
+    const bool is_needed =
+        !is_catching_up || catch_up_.has_pending_epoch(read.first, read.last, peer);
     if (is_needed && !peer_states_.has_contact_within(peer, get_read_timeout_us(timing_) / 2)) {
       silent_collectors.push_back(peers_.get_collector_index(peer));
     }
@@ -149,7 +144,7 @@ std::string Replica::describe_read_failure(const QuorumRead& read) const {
 void Replica::finish_reads(int64_t now_us) {
   for (auto read = reads_.begin(); read != reads_.end();) {
     // A peer's clock may have revealed that these epochs began before this process.
-    if (!can_answer(read->first, read->last)) read->sessions.clear();
+    if (!is_caught_up(read->first, read->last)) read->sessions.clear();
     std::optional<QuorumResult> result = get_read_result(now_us, *read);
     if (!result) {
       ++read;

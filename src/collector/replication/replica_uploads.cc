@@ -21,8 +21,7 @@ bool is_authorized(NodeId writer, const ObjectId& id) {
   if (id.epoch < kFirstTimedEpoch) return false;
   if (writer.role == Role::kRouter) return is_router_object(id) && id.source == writer.index;
   if (writer.role == Role::kFeed) return id.kind == ObjectKind::kRoutingHistory;
-  return writer.role == Role::kController &&
-         (id.kind == ObjectKind::kVersion || id.kind == ObjectKind::kFence);
+  return writer.role == Role::kController && id.kind == ObjectKind::kVersion;
 }
 
 // The oldest unexpired epoch is kept only as the predecessor of the next one.
@@ -57,7 +56,7 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
   }
   supersede_incarnation(upload.known_incarnation());
   if (is_deferred(now_us, id)) return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
-  if (is_unserved(id.epoch, maintenance_.get_retention().get_expiry_boundary())) {
+  if (is_unserved(id.epoch, store_.get_first_retained_epoch())) {
     return send_upload_reply(source, id, pb::UploadReply::REFUSED);
   }
   const std::optional<ObjectRecord> stored = store_.read_verified_object(id);
@@ -71,7 +70,7 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
       return send_upload_reply(source, id, pb::UploadReply::DEFERRED,
                                shards_.get_shard_count(id.epoch + 1));
     }
-    if (is_refused(now_us, id)) return send_upload_reply(source, id, pb::UploadReply::REFUSED);
+    if (is_refused(id)) return send_upload_reply(source, id, pb::UploadReply::REFUSED);
     // A replica that is cut off from both peers may have missed the revision that adds a shard.
     if (is_router_object(id) && !peer_states_.has_state_since(timing_.get_start_us(id.epoch))) {
       uploads_awaiting_peer_[{id, source}] = now_us;
@@ -128,45 +127,24 @@ bool Replica::has_other_first_epoch(const ObjectId& id, std::string_view content
 bool Replica::is_deferred(int64_t now_us, const ObjectId& id) {
   if (!is_shard_confirmed_) return true;
   // A restarted replica does not catch up on later epochs, so none may be acknowledged early.
-  if (id.kind != ObjectKind::kFence &&
-      id.epoch > timing_.get_epoch(now_us + timing_.get_guard_us())) {
-    return true;
-  }
-  // Retention is about to accept the present epochs again.
-  const Epoch vote = std::max(store_.get_first_retained_epoch(),
-                              maintenance_.get_retention().get_first_unexpired_epoch());
-  return id.epoch <= vote && hides_present(vote, timing_.get_epoch(now_us));
+  if (id.epoch > timing_.get_epoch(now_us + timing_.get_guard_us())) return true;
+  // The writers keep their objects until `reset-clock` has removed a marker from a wrong time.
+  return hides_present(store_.get_first_retained_epoch(), timing_.get_epoch(now_us));
 }
 
 // Two votes expire an epoch and two acknowledgements save an object, so one replica would have
 // given both. An object that it acknowledges before its vote postpones the age limit instead.
 bool Replica::can_acknowledge(Epoch epoch) const {
-  return is_caught_up(epoch, epoch) &&
-         !is_unserved(epoch, maintenance_.get_retention().get_first_unexpired_epoch());
+  return is_caught_up(epoch, epoch) && !is_unserved(epoch, maintenance_.get_retention().get_vote());
 }
 
-bool Replica::is_refused(int64_t now_us, const ObjectId& id) {
-  if (id.epoch < std::max(store_.get_first_retained_epoch(), first_stored_epoch_)) return true;
-  if (id.kind == ObjectKind::kFence) {
-    const Epoch open_epoch = timing_.get_epoch(now_us + timing_.get_guard_us());
-    return id.epoch <= open_epoch || id.epoch > open_epoch + kMaxFenceLeadEpochCount;
-  }
+bool Replica::is_refused(const ObjectId& id) {
+  if (id.epoch < store_.get_first_shard_epoch()) return true;
   // A manifest is sent only after its batches are saved, so it duplicates no neighbor's record.
-  return id.kind == ObjectKind::kBatch && (id.sequence & kExemptBatchFlag) == 0 &&
-         is_fenced(now_us, id);
-}
-
-// A fence that arrived too early for its epoch was written by a clock that ran ahead. No version
-// relies on it.
-bool Replica::is_fenced(int64_t now_us, const ObjectId& id) {
-  constexpr int64_t kDriftDivisor = 100;  // The store's clock may run up to 1% fast.
+  if (id.kind != ObjectKind::kBatch || (id.sequence & kExemptBatchFlag) != 0) return false;
   return std::ranges::any_of(
       store_.list_ids(id.epoch, ObjectKind::kFence), [&](const ObjectId& fence) {
-        const Epoch lead_count = is_leader_fence(fence) ? kMaxFenceLeadEpochCount + 1 : 0;
-        const int64_t max_age_us =
-            now_us - timing_.get_start_us(id.epoch - lead_count) + 2 * timing_.clock_error_us;
-        return is_fence_for_router(fence, id.source) && is_complete_fence(fence) &&
-               store_.get_min_age_us(fence) <= max_age_us + max_age_us / kDriftDivisor;
+        return is_fence_for_router(fence, id.source) && is_complete_fence(fence);
       });
 }
 

@@ -24,7 +24,6 @@ class ReplicatedStore final : public ObjectStore {
   void close();
 
   Epoch get_first_served_epoch() override { return store_.get_first_served_epoch(); }
-  Epoch get_first_shared_epoch() override { return replica_.get_health().first_shared_epoch; }
   std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override;
   EpochSnapshotPointer read_local(Epoch epoch) override;
   std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) override;

@@ -4,71 +4,48 @@
 
 #include <algorithm>
 #include <cstdlib>
-#include <set>
 
 namespace flowstitch::collector {
 namespace {
 
-// Both hold empty files, which even a full disk accepts.
-constexpr const char* kLatestEpochDirectory = "latest-epoch";
-constexpr std::string_view kUndeletedPrefix = "first-undeleted-";
+constexpr std::string_view kExpiryContent = "flowstitch expiry 1\n";
 constexpr std::string_view kUnexpiredPrefix = "first-unexpired-";
-
-// The former files are removed last, so that a crash never leaves the directory empty.
-void replace_marker_files(Disk& disk, const char* directory, const std::set<std::string>& names) {
-  const auto get_path = [&](const std::string& name) {
-    return fmt::format("{}/{}", directory, name);
-  };
-  for (const std::string& name : names) {
-    disk.append_to_file(get_path(name), {});
-    disk.sync_file(get_path(name));
-  }
-  for (const std::string& name : disk.list_directory(directory)) {
-    if (!names.contains(name)) disk.remove_path(get_path(name));
-  }
-}
 
 }  // namespace
 
-RetentionMarker read_retention_marker(Disk& disk) {
-  RetentionMarker marker;
+ObjectRecord make_expiry_object(Epoch open_epoch, Epoch first_retained_epoch) {
+  const ObjectId id{
+      .epoch = open_epoch, .kind = ObjectKind::kExpiry, .incarnation = first_retained_epoch};
+  return {{id, compute_checksum(kExpiryContent), kExpiryContent.size()},
+          SharedBytes(std::string(kExpiryContent))};
+}
+
+Epoch decode_expiry_id(const ObjectId& id) {
+  return id.kind == ObjectKind::kExpiry ? id.incarnation : 0;
+}
+
+// The other files state what one replica of an earlier release deleted by itself. The catch-up
+// copies those epochs again.
+Epoch read_retention_marker(Disk& disk) {
+  Epoch epoch = kFirstTimedEpoch;
   for (const std::string& name : disk.list_directory(kRetentionMarkerDirectory)) {
-    if (name.starts_with(kUnexpiredPrefix)) {
-      marker.expiry_boundary =
-          std::max<Epoch>(marker.expiry_boundary,
-                          std::strtoull(name.c_str() + kUnexpiredPrefix.size(), nullptr, 10));
-      continue;
-    }
-    const size_t prefix_size = name.starts_with(kUndeletedPrefix) ? kUndeletedPrefix.size() : 0;
-    const Epoch epoch = std::strtoull(name.c_str() + prefix_size, nullptr, 10);
-    marker.first_undeleted_epoch = std::max(marker.first_undeleted_epoch, epoch);
-    if (prefix_size == 0)
-      marker.first_retained_epoch = std::max(marker.first_retained_epoch, epoch);
-  }
-  return marker;
-}
-
-void write_retention_marker(Disk& disk, const RetentionMarker& marker) {
-  std::set<std::string> names{std::to_string(marker.first_retained_epoch)};
-  if (marker.first_undeleted_epoch > marker.first_retained_epoch) {
-    names.insert(fmt::format("{}{}", kUndeletedPrefix, marker.first_undeleted_epoch));
-  }
-  if (marker.expiry_boundary > kFirstTimedEpoch) {
-    names.insert(fmt::format("{}{}", kUnexpiredPrefix, marker.expiry_boundary));
-  }
-  replace_marker_files(disk, kRetentionMarkerDirectory, names);
-}
-
-Epoch read_latest_epoch(Disk& disk) {
-  Epoch epoch = 0;
-  for (const std::string& name : disk.list_directory(kLatestEpochDirectory)) {
-    epoch = std::max<Epoch>(epoch, std::strtoull(name.c_str(), nullptr, 10));
+    if (!name.starts_with(kUnexpiredPrefix)) continue;
+    epoch =
+        std::max<Epoch>(epoch, std::strtoull(name.c_str() + kUnexpiredPrefix.size(), nullptr, 10));
   }
   return epoch;
 }
 
-void write_latest_epoch(Disk& disk, Epoch epoch) {
-  replace_marker_files(disk, kLatestEpochDirectory, {std::to_string(epoch)});
+// The file is empty, so even a full disk accepts it. The former ones are removed last.
+void write_retention_marker(Disk& disk, Epoch first_retained_epoch) {
+  const std::string path =
+      fmt::format("{}/{}{}", kRetentionMarkerDirectory, kUnexpiredPrefix, first_retained_epoch);
+  disk.append_to_file(path, {});
+  disk.sync_file(path);
+  for (const std::string& name : disk.list_directory(kRetentionMarkerDirectory)) {
+    const std::string former_path = fmt::format("{}/{}", kRetentionMarkerDirectory, name);
+    if (former_path != path) disk.remove_path(former_path);
+  }
 }
 
 }  // namespace flowstitch::collector

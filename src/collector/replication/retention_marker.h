@@ -1,30 +1,22 @@
-// The files that say what has expired or been deleted, and how far the clocks have come. See
-// docs/formats/collector-directory.md.
+// What states that epochs have expired: an object that the replicas share, and each replica's
+// marker files. See docs/formats/collector-directory.md.
 #pragma once
 
-#include "common/protocol/object.h"
-#include "common/storage/disk.h"
+#include "common/storage/object_file.h"
 
 namespace flowstitch::collector {
 
 inline constexpr const char* kRetentionMarkerDirectory = "first-retained-epoch";
 
-struct RetentionMarker {
-  Epoch first_retained_epoch = kFirstTimedEpoch;
-  // No epoch from this one on has ever been deleted. It is the greater one only after a clock step.
-  Epoch first_undeleted_epoch = kFirstTimedEpoch;
-  // The earlier epochs have expired on the shard, whether or not this replica has deleted them.
-  Epoch expiry_boundary = kFirstTimedEpoch;
-};
+// States that two replicas have voted for the expiry of the epochs before `first_retained_epoch`.
+// Replicas that write the same one in the same epoch store one object.
+ObjectRecord make_expiry_object(Epoch open_epoch, Epoch first_retained_epoch);
+// The first retained epoch that the object `id` states, or 0 if it is of another kind.
+Epoch decode_expiry_id(const ObjectId& id);
 
-RetentionMarker read_retention_marker(Disk& disk);
+// The first epoch that has not expired on the shard, as far as the directory knows.
+Epoch read_retention_marker(Disk& disk);
 // Throws Error.
-void write_retention_marker(Disk& disk, const RetentionMarker& marker);
-
-// The latest epoch that any clock of the shard had reached while this directory was caught up; 0 if
-// unknown.
-Epoch read_latest_epoch(Disk& disk);
-// Throws Error.
-void write_latest_epoch(Disk& disk, Epoch epoch);
+void write_retention_marker(Disk& disk, Epoch first_retained_epoch);
 
 }  // namespace flowstitch::collector

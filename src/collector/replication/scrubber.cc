@@ -55,7 +55,7 @@ void Scrubber::find_omitted_objects() {
             !has_valid_content(file.view(), {info, offset}))
           continue;
         omitted_objects_.push_back(
-            {info, file.substr(offset, info.size), store_.get_min_age_us(info.id)});
+            {info, file.substr(offset, info.size), store_.get_min_age_us(info.id.epoch)});
       }
     } catch (const Error&) {
       continue;  // The indexed objects are readable, so the segment holds only replaced ones.

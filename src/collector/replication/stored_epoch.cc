@@ -38,7 +38,7 @@ StoredEpoch::StoredEpoch(Disk& disk, Epoch epoch) : disk_(disk), epoch_(epoch) {
   if (!summary.segment_sizes.empty()) next_segment_ = summary.segment_sizes.rbegin()->first + 1;
   digest_ = summary.digest;
   object_count_ = summary.object_count;
-  write_times_ = summary.write_times;
+  write_time_us_ = summary.write_time_us;
   if (summary.segment_sizes != segment_sizes_ || has_unscanned_data_) {
     read_entries(read_stored_index());
   }
@@ -93,7 +93,7 @@ std::vector<ObjectRecord> StoredEpoch::map_objects(const EpochSelection& selecti
 
 EpochIndex StoredEpoch::copy_index() {
   const Index& index = load_index();
-  return {segment_sizes_, digest_, object_count_, index.entries, write_times_};
+  return {segment_sizes_, digest_, object_count_, index.entries, write_time_us_};
 }
 
 void StoredEpoch::add_objects(uint32_t segment, uint64_t segment_size,
@@ -107,12 +107,6 @@ void StoredEpoch::add_objects(uint32_t segment, uint64_t segment_size,
     unreadable_ids_.erase(info.id);
   }
   object_count_ = index.entries.size();
-}
-
-void StoredEpoch::add_write_times(const WriteTimes& times) {
-  const WriteTimes former = write_times_.value_or(WriteTimes());
-  write_times_ = {std::max(former.object_us, times.object_us),
-                  std::max(former.fence_us, times.fence_us)};
 }
 
 void StoredEpoch::discard_object(const ObjectId& id, ContentState state) {

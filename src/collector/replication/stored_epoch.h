@@ -41,8 +41,8 @@ class StoredEpoch {
   uint64_t get_digest() const { return digest_; }
   size_t get_object_count() const { return object_count_; }
   bool is_index_loaded() const { return index_.has_value(); }
-  // Empty if neither the index file nor add_write_times has stated them.
-  const std::optional<WriteTimes>& get_write_times() const { return write_times_; }
+  // Empty if neither the index file nor raise_write_time has stated it. See EpochIndex.
+  std::optional<int64_t> get_write_time_us() const { return write_time_us_; }
   // True once after an object that was durable has been found missing, corrupt or unreadable.
   bool take_loss() { return std::exchange(has_loss_, false); }
   bool has_unreadable_data() const { return has_unscanned_data_ || !unreadable_ids_.empty(); }
@@ -63,8 +63,9 @@ class StoredEpoch {
 
   void add_objects(uint32_t segment, uint64_t segment_size,
                    std::span<const ObjectLocation> objects);
-  // Keeps the later of each time.
-  void add_write_times(const WriteTimes& times);
+  void raise_write_time(int64_t time_us) {
+    write_time_us_ = std::max(write_time_us_.value_or(time_us), time_us);
+  }
   // `state` is kCorrupt or kUnreadable.
   void discard_object(const ObjectId& id, ContentState state);
   // Takes the objects of `reopened`, which has read the same directory again since the last write,
@@ -97,7 +98,7 @@ class StoredEpoch {
   uint32_t next_segment_ = 0;
   uint64_t digest_ = 0;
   size_t object_count_ = 0;
-  std::optional<WriteTimes> write_times_;
+  std::optional<int64_t> write_time_us_;
   bool has_loss_ = false;
   std::set<RecordPosition> discarded_positions_;
   std::set<ObjectId> unreadable_ids_;

@@ -96,7 +96,7 @@ void SyncSession::advance_transfer(int64_t now_us) {
     request_.reset();
   } else if (scope_.mode != SyncMode::kQuorumRead &&
              has_elapsed(now_us, progress_us_, kTransferRetryCount * retry_interval_us_)) {
-    // The peer's size limit may have evicted what it listed, so the epoch is compared again.
+    // The peer may have lost what it listed, so the epoch is compared again.
     transfer_.reset();
     request_.reset();
   } else if (!request_ &&
@@ -189,8 +189,7 @@ void SyncSession::handle_comparison(int64_t now_us, const pb::SyncReply& reply) 
   transfer_->selection.later_ids = subtract_ids(peer_ids, local_ids);
   if (scope_.mode != SyncMode::kQuorumRead) {
     // A peer that only lacks objects would otherwise take one round trip for each epoch.
-    if (transfer_->selection.later_ids.empty() && older_missing_count == 0 &&
-        reply.first_listed_epoch() != 0) {
+    if (transfer_->selection.later_ids.empty() && older_missing_count == 0) {
       end_ = reply.first_listed_epoch();
       transfer_.reset();
     }

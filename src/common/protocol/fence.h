@@ -12,8 +12,6 @@
 namespace flowstitch {
 
 inline constexpr std::string_view kFenceContent = "flowstitch fence 1\n";
-// Leaders up to release 0.5.0 write fences, at most this many epochs ahead unless a clock is wrong.
-inline constexpr Epoch kMaxFenceLeadEpochCount = 3;
 
 // Set in the sequence of a batch that no fence refuses.
 inline constexpr uint32_t kExemptBatchFlag = uint32_t{1} << 31;

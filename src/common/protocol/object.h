@@ -15,10 +15,13 @@ enum class ObjectKind : uint8_t {
   kManifest = 2,        // Router.
   kRoutingHistory = 3,  // Feed.
   kVersion = 4,         // Controller.
-  kFence = 5,           // Controller.
+  kFence = 5,           // Collector.
   kCustomer = 6,        // Collector.
   kBillingTotals = 7,   // Collector.
-  kMisdatedList = 8,    // Collector.
+  kMisdatedList = 8,    // Collector, up to release 0.6.0.
+  kBillingBallot = 9,   // Collector.
+  kBillingPart = 10,    // Collector.
+  kExpiry = 11,         // Collector.
 };
 
 // Lower epoch numbers are not periods of time but partitions that are exempt from retention:

@@ -50,10 +50,6 @@ class ObjectStore {
   // without which merge could count a packet in two epochs.
   virtual Epoch get_first_served_epoch() = 0;
 
-  // Every other replica that is reachable has deleted the earlier timed epochs, so a quorum read of
-  // those fails unless they have expired.
-  virtual Epoch get_first_shared_epoch() { return kFirstTimedEpoch; }
-
   // The non-empty, served epochs in [first, last] on this replica, ascending. Cheap enough to poll.
   virtual std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) = 0;
 
@@ -62,8 +58,7 @@ class ObjectStore {
   virtual EpochSnapshotPointer read_local(Epoch epoch) = 0;
 
   // The non-empty epochs in [first, last], ascending. Each holds every object that was saved
-  // before the call and only objects that two replicas hold. Throws UnavailableError, also if only
-  // the other replicas still hold some of the epochs.
+  // before the call and only objects that two replicas hold. Throws UnavailableError.
   virtual std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) = 0;
 
   // The served epochs among those of read_retained.

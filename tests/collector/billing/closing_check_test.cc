@@ -317,5 +317,47 @@ TEST_F(ClosingCheckTest, AcceptsExpiredEpochs) {
   EXPECT_NO_THROW(close_period());
 }
 
+class ChainedRouterClosingTest : public StoppedRouterClosingTest {
+ protected:
+  // Router b stops in kStopEpoch, and returns with `link` in kReturnEpoch.
+  void save_chain(const pb::ChainLink& link, Epoch first_pending_epoch) {
+    for (const Epoch epoch : {kStopEpoch, kReturnEpoch}) {
+      EpochInputs epoch_inputs(kTiming, epoch, topology);
+      pb::Manifest& manifest = epoch_inputs.add_manifest(1);
+      epoch_inputs.add_period(manifest, 1, 0, epoch == kStopEpoch ? kSecondUs : kTiming.epoch_us,
+                              {});
+      manifest.set_recording_since_us(kTiming.get_start_us(epoch));
+      manifest.set_first_pending_epoch(first_pending_epoch);
+      *manifest.mutable_link() = epoch == kStopEpoch ? pb::ChainLink() : link;
+      epoch_inputs.save_objects(store);
+    }
+  }
+
+  static pb::ChainLink make_link_to_stop() {
+    pb::ChainLink link;
+    link.mutable_previous()->set_epoch(kStopEpoch);
+    link.mutable_previous()->set_incarnation(1);
+    return link;
+  }
+};
+
+TEST_F(ChainedRouterClosingTest, AcceptsADowntimeThatTheChainPassesOver) {
+  save_chain(make_link_to_stop(), /*first_pending_epoch=*/0);
+  EXPECT_NO_THROW(close_downtime());
+}
+
+TEST_F(ChainedRouterClosingTest, RefusesADowntimeWithAnAbandonedEpoch) {
+  pb::ChainLink link = make_link_to_stop();
+  link.add_abandoned_epochs()->set_first(kStopEpoch + 1);
+  link.mutable_abandoned_epochs(0)->set_last(kReturnEpoch);
+  save_chain(link, kReturnEpoch);
+  expect_input_error([&] { close_downtime(); }, "b (no_manifest)");
+}
+
+TEST_F(ChainedRouterClosingTest, RefusesTheDowntimeBeforeANewChain) {
+  save_chain({}, kReturnEpoch);
+  expect_input_error([&] { close_downtime(); }, "b (no_manifest)");
+}
+
 }  // namespace
 }  // namespace flowstitch::collector

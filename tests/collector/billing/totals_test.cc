@@ -176,7 +176,7 @@ TEST_F(TotalsTest, ALaggingReplicaDetectsStaleTotals) {
   EXPECT_EQ(outdated.stale_epochs_size(), 1);
 }
 
-TEST_F(TotalsTest, AReplicaThatDeletedThePeriodsFlowsDoesNotCloseItAfterBackdating) {
+TEST_F(TotalsTest, AReplicaThatLacksThePeriodsFlowsDoesNotCloseItAfterBackdating) {
   add_flows(0, 300);
   now_us_ = kTiming.get_end_us(kFirstEpoch + 20);
   read_statements();
@@ -368,18 +368,6 @@ TEST_F(TotalsTest, AnEarlierReleasesClosingKeepsItsIntervalsIfItsTotalsAreReplac
   edit_totals(1, &pb::EpochTotals::clear_router_count);
   EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(read_columns({"outbound_bytes"}, intervals)),
                           "have changed since");
-}
-
-TEST_F(TotalsTest, BillsButDoesNotCloseEpochsThatOnlyOneRunningReplicaHolds) {
-  for (const int minute : {0, 1, 2, 3}) add_flows(minute, 100);
-  now_us_ = kTiming.get_end_us(kFirstEpoch + 20);
-  ASSERT_EQ(read_columns({"outbound_bytes"}), "800\n");
-  shards_[0].store.set_first_shared_epoch(kFirstEpoch + 2);
-  add_flows(3, 50);
-  EXPECT_EQ(read_columns({"outbound_bytes"}), "900\n");
-  EXPECT_THROW(close_first_epoch(), UnavailableError);
-  add_flows(0, 50);
-  EXPECT_THROW(read_statements(), UnavailableError);
 }
 
 TEST_F(TotalsTest, BillsButDoesNotCloseTotalsThatAwaitRecomputationAfterAnUpgrade) {

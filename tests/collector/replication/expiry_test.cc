@@ -1,6 +1,6 @@
 // What a shard remembers of expired and deleted epochs across restarts and replacements.
-#include <gtest/gtest-spi.h>
 
+#include "collector/replication/retention_marker.h"
 #include "common/base/log.h"
 #include "tests/collector/replication/test_shard.h"
 
@@ -72,43 +72,90 @@ TEST_F(ExpiryTest, SurvivesHandoversBesideADownReplica) {
   }
 }
 
-TEST_F(ExpiryTest, BoundaryFromFastClocksOnAReturningReplicaHidesNothing) {
-  now_us_ += 6 * kTiming.epoch_us;
-  upload_epochs(kEpoch + 2, kEpoch + 5);
-  delete_old_epochs({0, 1});
-  ASSERT_EQ(get_first_served_epoch(2), kEpoch + 4);
+TEST_F(ExpiryTest, AMarkerFromAWrongTimeOnAReturningReplicaExpiresNothing) {
   stop_replica(2);
-  now_us_ = kTiming.get_start_us(kEpoch);
+  write_retention_marker(get_disk(2), kEpoch + 3);
   const Contents expected = get_contents(upload_epochs(kEpoch, kEpoch));
   run_for(6 * kTiming.epoch_us);
   start_replica(2);
-  run_for(kTiming.epoch_us / 2);
-  for (const uint16_t index : {0, 1, 2}) EXPECT_EQ(read_quorum(index, kEpoch, kEpoch), expected);
+  run_for(kTiming.epoch_us);
+  for (const uint16_t index : {0, 1}) EXPECT_EQ(read_quorum(index), expected);
 }
 
-TEST_F(ExpiryTest, HandoverProvesNothingAboutEpochsThatItsSenderDeleted) {
+TEST_F(ExpiryTest, OneReplicaWhoseTimeIsAheadExpiresNothing) {
+  const Contents expected = get_contents(upload_epochs(kEpoch - 3, kEpoch));
+  clock_offsets_us_[get_collector(2)] = 6 * kTiming.epoch_us;
+  for (const uint16_t index : {1, 2}) start_replica(index, {.retention_bytes = 1});
+  run_for(kSecondUs / 2);
+  for (const uint16_t index : {0, 1, 2}) EXPECT_EQ(read_quorum(index), expected);
+}
+
+TEST_F(ExpiryTest, SurvivesACrashBetweenTheArrivalOfItsObjectAndTheMarker) {
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  delete_old_epochs({0, 1, 2});
+  for (const uint16_t index : {0, 1, 2}) get_disk(index).remove_path(kRetentionMarkerDirectory);
+  start_all_replicas();
+  run_for(1);
+  for (const uint16_t index : {0, 1, 2})
+    EXPECT_EQ(get_first_served_epoch(index), kFirstServedEpoch);
+}
+
+// Release 0.6.0 deleted unexpired epochs by one replica's limit.
+TEST_F(ExpiryTest, HandoverProvesNothingAboutEpochsThatTheFormerReleaseDeleted) {
   isolate_node(get_collector(1));
   const Contents expected = get_contents(upload_epochs(kEpoch - 9, kEpoch - 1));
   processes_.erase(kRouter);
-  get_process(0).store->set_first_retained_epoch(kEpoch - 3);
   stop_replica(2);
+  stop_replica(0);
+  for (Epoch epoch = kEpoch - 9; epoch < kEpoch - 3; ++epoch) {
+    get_disk(0).remove_path(get_epoch_directory(epoch));
+  }
+  get_disk(0).append_to_file(fmt::format("first-retained-epoch/{}", kEpoch - 3), {});
   blocked_links_.clear();
-  stop_replica_in_order(0);
-  get_disk(0).remove_path("first-retained-epoch");
   start_replica(0);
   run_for(kSecondUs);
-  for (const uint16_t index : {0, 1}) {
-    EXPECT_NE(get_read_error(index), "");
-    EXPECT_EQ(get_read_error(index, kEpoch - 3), "");
-  }
+  stop_replica_in_order(0);
+  start_replica(0);
+  run_for(kSecondUs);
+  for (const uint16_t index : {0, 1}) EXPECT_NE(get_read_error(index), "");
   start_replica(2);
   EXPECT_EQ(read_quorum(0), expected);
 }
 
-TEST_F(ExpiryTest, StartWithAFastClockDoesNotExposeTheLastEpochsToTheSizeLimit) {
+TEST_F(ExpiryTest, MarkersOfTheFormerReleaseKeepWhatExpiredAndRestoreWhatOneLimitDeleted) {
+  const std::vector<StoredObject> objects = upload_epochs(kEpoch - 9, kEpoch - 1);
+  for (const uint16_t index : {0, 1, 2}) {
+    stop_replica(index);
+    const Epoch first = index == 0 ? kEpoch - 3 : kEpoch - 9;
+    for (Epoch epoch = kEpoch - 9; epoch < first; ++epoch) {
+      get_disk(index).remove_path(get_epoch_directory(epoch));
+    }
+    get_disk(index).append_to_file(fmt::format("first-retained-epoch/{}", first), {});
+    get_disk(index).append_to_file(
+        fmt::format("first-retained-epoch/first-unexpired-{}", kEpoch - 8), {});
+  }
+  start_all_replicas();
+  run_for(kSecondUs);
+  stop_replica(1);
+  EXPECT_EQ(read_quorum(0), get_contents({objects.begin() + 2, objects.end()}));
+  EXPECT_EQ(get_first_served_epoch(0), kEpoch - 7);
+}
+
+TEST_F(ExpiryTest, APeerThatHasDeletedAnUnexpiredEpochDoesNotConfirmIt) {
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  stop_replica(2);
+  // As release 0.6.0 does, without an expiry object.
+  get_process(0).is_disk_stalled = true;
+  get_process(0).store->expire_epochs_before(kEpoch - 3);
+  EXPECT_NE(get_read_error(1).find("start or reconnect collector 2"), std::string::npos);
+  EXPECT_EQ(get_read_error(1, kEpoch - 3), "");
+}
+
+TEST_F(ExpiryTest, StartWithFastClocksDoesNotExposeTheLastEpochsToTheSizeLimit) {
   upload_epochs(kEpoch - 9, kEpoch);
-  clock_offsets_us_[get_collector(0)] = 1000 * kTiming.epoch_us;
-  start_replica(0, {.retention_bytes = 1});
+  for (const uint16_t index : {0, 1})
+    clock_steps_us_[get_collector(index)] = 1000 * kTiming.epoch_us;
+  start_all_replicas({.retention_bytes = 1});
   run_for(kSecondUs / 2);
   EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kEpoch - 3);
   run_for(kTiming.epoch_us);
@@ -118,20 +165,9 @@ TEST_F(ExpiryTest, StartWithAFastClockDoesNotExposeTheLastEpochsToTheSizeLimit) 
 TEST_F(ExpiryTest, FailedDeletionCostsNoFurtherEpoch) {
   upload_epochs(kEpoch - 19, kEpoch - 1);
   get_disk(0).set_unremovable_path(get_epoch_directory(kEpoch - 19));
-  start_replica(0, {.retention_bytes = get_disk(0).get_used_bytes("epochs") - 1});
+  start_all_replicas({.retention_bytes = get_disk(0).get_used_bytes("epochs") - 1});
   run_for(kTiming.epoch_us);
   EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kEpoch - 18);
-}
-
-TEST_F(ExpiryTest, RemovingEveryBoundaryBringsBackWhatTheThirdReplicaHolds) {
-  const Contents expected = get_contents(upload_epochs(kEpoch - 9, kEpoch - 1));
-  delete_old_epochs({0, 1});
-  for (const uint16_t index : {0, 1, 2}) stop_replica_in_order(index);
-  for (const uint16_t index : {0, 1}) get_disk(index).remove_path("first-retained-epoch");
-  get_disk(2).remove_path(
-      fmt::format("first-retained-epoch/first-unexpired-{}", kFirstServedEpoch - 1));
-  start_all_replicas();
-  for (const uint16_t index : {0, 1, 2}) EXPECT_EQ(read_quorum(index), expected);
 }
 
 TEST_F(ExpiryTest, FailedDeletionDoesNotStopRetention) {
@@ -147,22 +183,17 @@ TEST_F(ExpiryTest, FailedDeletionDoesNotStopRetention) {
   EXPECT_EQ(get_disk(0).get_used_bytes(get_epoch_directory(kEpoch - 9)), 0);
 }
 
-TEST_F(ExpiryTest, RemovingOneMarkerAtATimeBringsBackWhatTheThirdReplicaHolds) {
-  const Contents expected = get_contents(upload_epochs(kEpoch - 9, kEpoch - 1));
+TEST_F(ExpiryTest, TheThirdReplicaDeletesWhatTwoLimitsExclude) {
+  upload_epochs(kEpoch - 9, kEpoch - 1);
   delete_old_epochs({0, 1});
-  for (const uint16_t index : {0, 1}) {
-    stop_replica_in_order(index);
-    get_disk(index).remove_path("first-retained-epoch");
-    start_replica(index);
-    run_for(kTiming.epoch_us);
-    for (const uint16_t reader : {0, 2}) EXPECT_EQ(read_quorum(reader), expected);
-  }
-  start_all_replicas();
-  run_for(kTiming.epoch_us);
-  for (const uint16_t index : {0, 1, 2}) {
-    EXPECT_EQ(read_quorum(index), expected);
-    EXPECT_LE(get_first_served_epoch(index), kEpoch - 9);
-  }
+  EXPECT_EQ(get_disk(2).get_used_bytes(get_epoch_directory(kEpoch - 4)), 0);
+  EXPECT_EQ(get_metric(2, "replica_early_deletions_total"), 6);
+}
+
+TEST_F(ExpiryTest, TwoWrongLimitsAtDifferentTimesExpireNothing) {
+  const Contents expected = get_contents(upload_epochs(kEpoch - 9, kEpoch - 1));
+  for (const uint16_t index : {0, 1, 2}) delete_old_epochs({index});
+  for (const uint16_t index : {0, 1, 2}) EXPECT_EQ(read_quorum(index), expected);
 }
 
 TEST_F(ExpiryTest, RemovingAMarkerKeepsEpochsExpiredThatNoReplicaHolds) {
@@ -195,28 +226,12 @@ TEST_F(ExpiryTest, NoRecordIsSavedInAnEpochThatASecondVoteWouldExpire) {
   EXPECT_EQ(get_result(earlier_batch), false);
 }
 
-TEST_F(ExpiryTest, TwoFastClocksAtTheStartDoNotExposeTheLastEpochsToTheSizeLimit) {
-  upload_epochs(kEpoch - 9, kEpoch);
-  now_us_ += 1000 * kTiming.epoch_us;
-  start_all_replicas({.retention_bytes = 1});
-  run_for(kSecondUs / 2);
-  upload_objects({make_batch(kTiming.get_epoch(now_us_), 0)});
-  run_for(2 * kSecondUs);
-  for (const uint16_t index : {0, 1, 2}) {
-    EXPECT_EQ(get_process(index).store->get_first_retained_epoch(), kEpoch - 2);
-  }
-  run_for(8 * kTiming.epoch_us);
-  EXPECT_GT(get_process(0).store->get_first_retained_epoch(), kEpoch);
-}
-
 TEST_F(ExpiryTest, DiskThatIsFullAtTheStartSavesAgainWithTheDefaultLimit) {
   upload_epochs(kEpoch - 19, kEpoch - 1);
   const uint64_t used_bytes = get_disk(0).get_used_bytes("epochs");
   for (const uint16_t index : {0, 1, 2}) get_disk(index).set_free_bytes(0);
   start_all_replicas({.retention_bytes = compute_default_retention_bytes(used_bytes, used_bytes),
                       .min_retention_bytes = used_bytes});
-  run_for(kSecondUs / 2);
-  EXPECT_EQ(get_disk(0).get_used_bytes("epochs"), used_bytes);
   upload_objects({make_batch(kEpoch, 0)});
   run_for(kTiming.epoch_us);
   for (const uint16_t index : {0, 1, 2}) {
@@ -227,7 +242,7 @@ TEST_F(ExpiryTest, DiskThatIsFullAtTheStartSavesAgainWithTheDefaultLimit) {
   EXPECT_EQ(get_result(make_batch(kEpoch, 0)), true);
 }
 
-TEST_F(ExpiryTest, SizeLimitKeepsASecondCopyUntilBothPeersHoldIt) {
+TEST_F(ExpiryTest, OneSizeLimitKeepsASecondCopy) {
   stop_replica(2);
   const Contents expected = get_contents(upload_epochs(kEpoch - 9, kEpoch - 1));
   processes_.erase(kRouter);
@@ -236,18 +251,17 @@ TEST_F(ExpiryTest, SizeLimitKeepsASecondCopyUntilBothPeersHoldIt) {
   get_disk(1) = {};
   for (const uint16_t index : {1, 2}) start_replica(index);
   run_for(kTiming.epoch_us);
-  EXPECT_EQ(read_quorum(1), expected);
-  EXPECT_EQ(get_disk(0).get_used_bytes(get_epoch_directory(kEpoch - 4)), 0);
+  for (const uint16_t index : {0, 1}) EXPECT_EQ(read_quorum(index), expected);
 }
 
-TEST_F(ExpiryTest, SizeLimitDeletesWhatADownReplicaHoldsButNoLaterArrival) {
+TEST_F(ExpiryTest, OneSizeLimitDeletesNothingBesideADownReplica) {
   start_replica(0, {.retention_bytes = 1});
   upload_epochs(kEpoch - 3, kEpoch - 1);
   stop_replica(2);
   const StoredObject late_batch = make_batch(kEpoch - 1, 1);
   upload_objects({late_batch});
   run_for(4 * kTiming.epoch_us);
-  EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kEpoch - 1);
+  EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kFirstTimedEpoch);
   EXPECT_TRUE(has_valid_copy(0, late_batch));
 }
 
@@ -275,7 +289,7 @@ TEST_F(ExpiryTest, EqualSizeLimitsRefuseNoReadWhileOneClockIsAhead) {
   }
 }
 
-TEST_F(ExpiryTest, SizeLimitWarnsOnceOfAnEpochThatADownReplicaLacks) {
+TEST_F(ExpiryTest, OneSizeLimitWarnsOnce) {
   stop_replica(2);
   upload_epochs(kEpoch - 9, kEpoch - 1);
   set_log_level(LogLevel::kWarning);
@@ -283,13 +297,12 @@ TEST_F(ExpiryTest, SizeLimitWarnsOnceOfAnEpochThatADownReplicaLacks) {
   start_replica(0, {.retention_bytes = 1});
   run_for(2 * kTiming.epoch_us);
   const std::string log = testing::internal::GetCapturedStderr();
-  const std::string warning = fmt::format("keeping epoch {} above the size limit", kEpoch - 9);
+  const std::string warning = "above the size limit";
   EXPECT_NE(log.find(warning), std::string::npos) << log;
   EXPECT_EQ(log.find(warning), log.rfind(warning)) << log;
 }
 
-// Open: the alternative to deleting the second copy from a full disk stops the shard.
-TEST_F(ExpiryTest, FullDiskDeletesWhatAnAbsentReplicaLacks) {
+TEST_F(ExpiryTest, FullDiskKeepsWhatAnAbsentReplicaLacksAndAcknowledgesNothing) {
   stop_replica(2);
   const StoredObject oldest_batch = upload_epochs(kEpoch - 9, kEpoch - 1).front();
   start_replica(0, {.retention_bytes = 1});
@@ -297,7 +310,11 @@ TEST_F(ExpiryTest, FullDiskDeletesWhatAnAbsentReplicaLacks) {
   get_disk(0).set_free_bytes(0);
   upload_objects({make_batch(kEpoch, 0)});
   run_for(kTiming.epoch_us);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(has_valid_copy(0, oldest_batch)), "oldest_batch");
+  EXPECT_TRUE(has_valid_copy(0, oldest_batch));
+  EXPECT_EQ(get_result(make_batch(kEpoch, 0)), std::nullopt);
+  start_replica(2);
+  run_for(kTiming.epoch_us);
+  EXPECT_TRUE(has_valid_copy(2, oldest_batch));
 }
 
 }  // namespace

@@ -11,21 +11,12 @@ namespace {
 
 class FenceTest : public ShardTest {
  protected:
-  // As the version service of replica 0 does.
-  void save_fence(Epoch epoch, bool is_complete) {
-    get_process(0).replica->write_quorum(
-        now_us_,
-        {make_fence_id(epoch, kRouter.index, is_complete), SharedBytes(std::string(kFenceContent))},
-        [](auto&&...) {});
-    run_for(kSecondUs);
-  }
-
   const StoredObject batch_ = make_batch(kEpoch, 0);
 };
 
 TEST_F(FenceTest, IncompleteFenceRefusesNothing) {
   run_for(kTiming.epoch_us / 2);
-  save_fence(kEpoch, /*is_complete=*/false);
+  save_fence(make_fence(kEpoch, /*is_complete=*/false));
   upload_objects({batch_, make_manifest(kEpoch)});
   EXPECT_EQ(get_result(make_manifest(kEpoch)), true);
 }
@@ -33,13 +24,13 @@ TEST_F(FenceTest, IncompleteFenceRefusesNothing) {
 // A known issue: merge then has to remove the duplicates.
 TEST_F(FenceTest, IncompleteFenceRefusesTheRecordsThatOtherRoutersHave) {
   run_for(kTiming.epoch_us / 2);
-  save_fence(kEpoch, /*is_complete=*/false);
+  save_fence(make_fence(kEpoch, /*is_complete=*/false));
   upload_objects({batch_});
   EXPECT_NONFATAL_FAILURE(EXPECT_EQ(get_result(batch_), false), "get_result");
 }
 
 TEST_F(FenceTest, FenceFromAClockThatIsAheadRefusesNothing) {
-  save_fence(kEpoch + 1, /*is_complete=*/true);
+  save_fence(make_fence(kEpoch + 1, /*is_complete=*/true));
   run_for(2 * kTiming.epoch_us);
   upload_objects({make_batch(kEpoch + 1, 0)});
   EXPECT_EQ(get_result(make_batch(kEpoch + 1, 0)), true);
@@ -47,7 +38,7 @@ TEST_F(FenceTest, FenceFromAClockThatIsAheadRefusesNothing) {
 
 TEST_F(FenceTest, ExemptBatchesAndAllCountersAreSaved) {
   run_for(kTiming.epoch_us / 2);
-  save_fence(kEpoch, /*is_complete=*/true);
+  save_fence(make_fence(kEpoch, /*is_complete=*/true));
   pb::Manifest manifest;
   manifest.set_format_version(1);
   manifest.set_record_budget(100);
@@ -77,7 +68,7 @@ TEST_F(FenceTest, ExemptBatchesAndAllCountersAreSaved) {
 TEST_F(FenceTest, ReplicaThatMissedTheFenceReceivesNoBatch) {
   run_for(kTiming.epoch_us / 2);
   isolate_node(get_collector(2));
-  save_fence(kEpoch, /*is_complete=*/true);
+  save_fence(make_fence(kEpoch, /*is_complete=*/true));
   isolate_node(kRouter);
   upload_objects({make_manifest(kEpoch - 1)});
   upload_objects({batch_});

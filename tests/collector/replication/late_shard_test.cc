@@ -24,6 +24,13 @@ class LateShardTest : public ShardTest {
     run_for(kSecondUs);
   }
 
+  void start_three_epochs_earlier() {
+    now_us_ -= 3 * kTiming.epoch_us;
+    for (auto& [node, record] : clock_records_) record = {};
+    start_all_replicas();
+    start_writer(kRouter);
+  }
+
   void upload_epoch_for_one_shard() {
     pb::Manifest manifest;
     manifest.add_batches()->set_record_count(kRecordCount);
@@ -155,8 +162,7 @@ TEST_F(LateShardTest, TwoReplicasThatMissTheRevisionStoreNothingAfterItsAnnounce
     while (!error) run_for(1);
     return *error;
   };
-  now_us_ -= 3 * kTiming.epoch_us;
-  start_all_replicas();
+  start_three_epochs_earlier();
   run_for(kSecondUs);
   isolate_node(get_collector(2));
   ASSERT_EQ(announce_shard(0), "");
@@ -203,8 +209,7 @@ TEST_F(LateShardTest, AddedReplicaNeitherStoresNorServesUntilItsFirstEpochIsFina
 class CopiedShardTest : public LateShardTest {
  protected:
   CopiedShardTest() {
-    now_us_ -= 3 * kTiming.epoch_us;
-    start_all_replicas();
+    start_three_epochs_earlier();
     run_for(kSecondUs);
   }
 

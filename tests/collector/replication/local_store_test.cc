@@ -47,7 +47,10 @@ TEST(LocalStoreTest, DefaultSizeLimitCountsTheBlocksOfSmallFiles) {
   const SharedBytes content(std::string(1000, 'x'));
   for (Epoch epoch = kStoredEpoch; epoch < kOpenEpoch; ++epoch) {
     store.write_objects({{{{epoch}, compute_checksum(content.view()), 1000}, content}});
-    RetentionPolicy({}, 86'400 * kSecondUs, kLimitBytes, 0, store).apply_limits({epoch + 1});
+    RetentionPolicy retention({}, 86'400 * kSecondUs, kLimitBytes, 0, store);
+    retention.update_vote(epoch);
+    store.expire_epochs_before(retention.get_vote());
+    retention.remove_expired_epochs(epoch);
   }
   const DiskUsage usage = disk->measure_usage("epochs");
   if (usage.overhead_bytes < usage.used_bytes) GTEST_SKIP() << "the file system packs small files";

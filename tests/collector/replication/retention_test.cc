@@ -29,8 +29,8 @@ TEST_F(RetentionTest, AgeSurvivesARestartAndIsCopiedToAWipedReplica) {
   get_disk(0) = {};
   start_all_replicas();
   run_for(kSecondUs / 10);
-  EXPECT_GT(get_process(0).store->get_min_age_us(id), 3 * kSecondUs);
-  EXPECT_LT(get_process(0).store->get_min_age_us(id), monotonic_us_);
+  EXPECT_GT(get_process(0).store->get_min_age_us(id.epoch), 3 * kSecondUs);
+  EXPECT_LT(get_process(0).store->get_min_age_us(id.epoch), monotonic_us_);
 }
 
 TEST_F(RetentionTest, OneReplicasShorterAgeLimitDeletesNothing) {
@@ -45,7 +45,7 @@ TEST_F(RetentionTest, EpochsOfAnEarlierReleaseGetTheirAgeFromTheNumberOfLaterEpo
   for (uint16_t replica = 0; replica < kReplicaCount; ++replica) {
     for (Epoch epoch = kEpoch - 19; epoch <= kEpoch; ++epoch) {
       EpochIndex index = read_index_file(get_disk(replica), epoch, IndexParts::kAll).value();
-      index.write_times.reset();
+      index.write_time_us.reset();
       write_index_file(get_disk(replica), epoch, index);
     }
   }
@@ -55,53 +55,36 @@ TEST_F(RetentionTest, EpochsOfAnEarlierReleaseGetTheirAgeFromTheNumberOfLaterEpo
   EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kEpoch - 6);
 }
 
-TEST_F(RetentionTest, PeersDoNotUndoASizeLimitEvenAfterARestart) {
+TEST_F(RetentionTest, ARestartWithHigherLimitsDoesNotUndoAnExpiry) {
   const std::vector<StoredObject> objects = upload_epochs(kEpoch - 20, kEpoch - 1);
   const uint64_t max_bytes = get_disk(0).get_used_bytes("epochs") / 2;
-  start_replica(0, {.retention_bytes = max_bytes});
+  for (const uint16_t index : {0, 1}) start_replica(index, {.retention_bytes = max_bytes});
   run_for(3 * kSecondUs);
-  EXPECT_EQ(get_metric(0, kEarlyDeletions), 10);
-  start_replica(0);
+  EXPECT_EQ(get_metric(0, kEarlyDeletions), 11);  // It votes at 99% of the limit.
+  start_all_replicas();
   run_for(3 * kSecondUs);
-  EXPECT_EQ(get_disk(0).get_used_bytes("epochs"), max_bytes);
-  EXPECT_TRUE(has_valid_copy(0, objects.back()));
-  EXPECT_TRUE(has_valid_copy(1, objects.front()));
+  EXPECT_LE(get_disk(0).get_used_bytes("epochs"), max_bytes);
+  EXPECT_EQ(read_quorum(2), get_contents({objects.begin() + 22, objects.end()}));
 }
 
-TEST_F(RetentionTest, WhatTwoReplicasHoldIsServedAndTheThirdRefersToThem) {
-  const std::vector<StoredObject> objects = upload_epochs(kEpoch - 20, kEpoch - 1);
+TEST_F(RetentionTest, AReplicaAboveItsSizeLimitServesAndConfirmsEveryEpoch) {
+  const Contents expected = get_contents(upload_epochs(kEpoch - 20, kEpoch - 1));
   start_replica(0, {.retention_bytes = 1});
   run_for(3 * kSecondUs);
-  for (const uint16_t index : {1, 2}) EXPECT_EQ(read_quorum(index), get_contents(objects));
-  EXPECT_NE(get_read_error(0).find("ask another replica"), std::string::npos);
-  EXPECT_EQ(read_quorum(0, kEpoch - 1), get_contents({objects.end() - 2, objects.end()}));
-  stop_replica(0);
-  EXPECT_EQ(read_quorum(1), get_contents(objects));
-
-  get_disk(0).remove_path("first-retained-epoch");
-  start_replica(0);
-  EXPECT_EQ(read_quorum(0), get_contents(objects));
-}
-
-TEST_F(RetentionTest, AReplicaThatDeletedAnEpochDoesNotConfirmIt) {
-  upload_epochs(kEpoch - 20, kEpoch - 1);
-  start_replica(0, {.retention_bytes = 1});
-  run_for(3 * kSecondUs);
+  for (const uint16_t index : {0, 1, 2}) EXPECT_EQ(read_quorum(index), expected);
   stop_replica(2);
-  EXPECT_NE(get_read_error(1).find("start or reconnect collector 2"), std::string::npos);
+  for (const uint16_t index : {0, 1}) EXPECT_EQ(read_quorum(index), expected);
 }
 
-TEST_F(RetentionTest, AWitnessDoesNotVouchForEpochsThatItHasDeleted) {
-  upload_epochs(kEpoch - 20, kEpoch - 1);
+TEST_F(RetentionTest, AWitnessAboveItsSizeLimitVouchesForEveryEpoch) {
+  const Contents expected = get_contents(upload_epochs(kEpoch - 20, kEpoch - 1));
   start_replica(0, {.retention_bytes = 1});
   run_for(kSecondUs);
   stop_replica(2);
   stop_replica_in_order(1);
   get_disk(1) = {};
   start_replica(1);
-  EXPECT_EQ(get_read_error(1, kEpoch - 2), "");
-  run_for(kSecondUs);
-  EXPECT_FALSE(get_process(1).replica->get_health().is_caught_up);
+  EXPECT_EQ(read_quorum(1), expected);
 }
 
 // Billing saves an epoch's totals while it is the second last.
@@ -184,13 +167,24 @@ TEST_F(RetentionTest, ADeletionThatAPowerLossInterruptsIsCompleted) {
   upload_epochs(kEpoch - 9, kEpoch - 1);
   stop_replica(0);
   DiskThatFailsAtDeletion disk(get_disk(0));
-  EXPECT_THROW(LocalStore(disk).set_first_retained_epoch(kEpoch - 7),
-               DiskThatFailsAtDeletion::PowerLoss);
+  LocalStore store(disk);
+  store.expire_epochs_before(kEpoch - 7);
+  EXPECT_THROW(store.remove_expired_epochs(kEpoch), DiskThatFailsAtDeletion::PowerLoss);
   get_disk(0).lose_unsynced_data([](size_t) { return 0; });
   start_replica(0);
   EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kEpoch - 7);
   run_for(kSecondUs);
   EXPECT_EQ(get_disk(0).get_used_bytes(get_epoch_directory(kEpoch - 8)), 0);
+}
+
+TEST_F(RetentionTest, DefaultSizeLimitLeavesRoomForTwoEpochs) {
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  const uint64_t epoch_bytes = get_disk(0).get_used_bytes(get_epoch_directory(kEpoch - 1));
+  const uint64_t capacity_bytes = 10 * epoch_bytes + epoch_bytes / 2;
+  start_all_replicas({.retention_bytes = compute_default_retention_bytes(capacity_bytes, 0),
+                      .min_retention_bytes = 0});
+  run_for(kSecondUs / 2);
+  EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kEpoch - 8);
 }
 
 TEST_F(RetentionTest, DefaultSizeLimitIsNeverBelowTheStoredSize) {

@@ -39,8 +39,8 @@ class SpoolTest : public ShardTest {
 };
 
 TEST_F(SpoolTest, PortReadingsOfFencedEpochsAreSavedWithoutRecords) {
-  upload_objects({make_fence(kEpoch + 1), make_fence(kEpoch + 2)}, kController);
   run_for(3 * kTiming.epoch_us);
+  for (const Epoch epoch : {kEpoch + 1, kEpoch + 2}) save_fence(make_fence(epoch));
   upload_objects({make_manifest_with_port(kEpoch + 1, 0)});
   upload_objects({make_batch(kEpoch + 2, 0), make_manifest_with_port(kEpoch + 2, 100)});
   run_for(kTiming.epoch_us);
@@ -172,18 +172,9 @@ TEST_F(SpoolTest, DeletedFileIsNotRetried) {
 
 TEST_F(SpoolTest, BackwardStepOfTheRouterClockDropsNothing) {
   spool_epoch();
-  clock_offsets_us_[kRouter] = -4 * kTiming.epoch_us;
+  clock_steps_us_[kRouter] = -4 * kTiming.epoch_us;
   start_writer(kRouter);
   run_for(2 * kTiming.epoch_us + kSecondUs);
-  expect_saved_epoch();
-}
-
-TEST_F(SpoolTest, BackwardStepOfAllClocksDropsNothing) {
-  spool_epoch();
-  now_us_ -= 3 * kTiming.epoch_us;
-  blocked_links_.clear();
-  start_writer(kRouter);
-  run_for(4 * kTiming.epoch_us);
   expect_saved_epoch();
 }
 

@@ -30,8 +30,8 @@ StoredObject make_manifest(Epoch epoch) {
           SharedBytes(manifest.SerializeAsString())};
 }
 
-StoredObject make_fence(Epoch epoch) {
-  return {{epoch, ObjectKind::kFence, 0, 1, kRouter.index},
+StoredObject make_fence(Epoch epoch, bool is_complete) {
+  return {make_fence_id(epoch, kRouter.index, is_complete),
           SharedBytes(std::string(kFenceContent))};
 }
 
@@ -42,6 +42,11 @@ void ManualExecutor::run_tasks(int64_t now_us) {
   }
 }
 
+std::vector<StateMachine*> TestProcess::list_machines() {
+  if (!clock->is_admitted()) return {&*agreement};
+  return {&*agreement, replica ? static_cast<StateMachine*>(&*replica) : &*uploader};
+}
+
 ShardTest::ShardTest() {
   set_log_level(LogLevel::kOff);
   start_all_replicas();
@@ -50,10 +55,23 @@ ShardTest::ShardTest() {
   run_for(10 * kStepUs);
 }
 
+// Every host has booted at time 0, and starts with an admitted time.
+TestProcess& ShardTest::start_process(NodeId node) {
+  TestProcess& process = processes_[node];
+  const HostClocks clocks{"", [this, node] { return now_us_ + clock_offsets_us_[node]; },
+                          [this, node] { return clock_steps_us_[node]; }};
+  pb::ClockRecord& record = clock_records_[node];
+  process.clock.emplace(kTiming, clocks, record);
+  const auto save_record = [&record](const pb::ClockRecord& saved) { record = saved; };
+  process.agreement.emplace(ClockAgreementOptions{node, kTiming, kReplicaCount, save_record},
+                            *process.clock, process, process.executor);
+  return process;
+}
+
 void ShardTest::start_replica(uint16_t index, const MaintenanceOptions& options) {
   stop_replica(index);
   ++now_us_;
-  TestProcess& process = processes_[get_collector(index)];
+  TestProcess& process = start_process(get_collector(index));
   process.store.emplace(get_disk(index),
                         StoreOptions{1, kTiming, [this] { return monotonic_us_; }});
   const ReplicaEnvironment environment{process, *process.store, process.executor, process.executor};
@@ -74,7 +92,7 @@ void ShardTest::stop_replica_in_order(uint16_t index) {
 
 void ShardTest::start_writer(NodeId writer, const UploaderOptions& options) {
   processes_.erase(writer);
-  TestProcess& process = processes_[writer];
+  TestProcess& process = start_process(writer);
   process.uploader.emplace(
       options, process,
       [this](int64_t, const UploadResult& result) { results_[result.id] = result.is_saved; },
@@ -100,7 +118,7 @@ void ShardTest::isolate_node(NodeId node) {
 void ShardTest::run_for(int64_t duration_us) {
   for (const int64_t end_us = now_us_ + duration_us; now_us_ < end_us; now_us_ += kStepUs) {
     for (auto& [node, process] : processes_) {
-      process.get_machine().handle_tick(get_time_us(node));
+      for (StateMachine* machine : process.list_machines()) machine->handle_tick(get_time_us(node));
       if (!process.is_disk_stalled) process.executor.run_tasks(get_time_us(node));
       deliver_messages(node, process);
     }
@@ -129,15 +147,23 @@ std::optional<bool> ShardTest::get_result(const StoredObject& object) const {
   return results_.contains(object.id) ? std::optional(results_.at(object.id)) : std::nullopt;
 }
 
+void ShardTest::save_fence(const StoredObject& fence) {
+  get_process(0).replica->write_quorum(get_time_us(get_collector(0)), fence, [](auto&&...) {});
+  run_for(kSecondUs);
+}
+
 ShardTest::Contents ShardTest::read_quorum(uint16_t index, Epoch first, Epoch last) {
   std::optional<QuorumResult> result;
   get_process(index).replica->read_quorum(
-      now_us_, first, last, [&](int64_t, QuorumResult value) { result = std::move(value); });
+      get_time_us(get_collector(index)), first, last,
+      [&](int64_t, QuorumResult value) { result = std::move(value); });
   while (!result) run_for(kStepUs);
   Contents contents;
   for (const auto& snapshot : make_snapshots(*get_process(index).store, *result)) {
     contents.merge(get_contents(snapshot->objects));
   }
+  std::erase_if(contents,
+                [](const auto& entry) { return entry.first.kind == ObjectKind::kExpiry; });
   return contents;
 }
 
@@ -174,9 +200,9 @@ void ShardTest::deliver_messages(NodeId source, TestProcess& process) {
   for (const auto& [destination, message] : std::exchange(process.outbox, {})) {
     if (processes_.contains(destination) && !blocked_links_.contains({source, destination}) &&
         !(should_drop_message_ && should_drop_message_(source, message))) {
-      processes_.at(destination)
-          .get_machine()
-          .handle_message(get_time_us(destination), source, message);
+      for (StateMachine* machine : processes_.at(destination).list_machines()) {
+        machine->handle_message(get_time_us(destination), source, message);
+      }
     }
   }
 }

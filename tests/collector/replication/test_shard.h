@@ -4,6 +4,7 @@
 #include <gtest/gtest.h>
 
 #include "collector/replication/replica.h"
+#include "common/clock/clock_agreement.h"
 #include "common/upload/uploader.h"
 #include "tests/support/memory_disk.h"
 
@@ -17,7 +18,7 @@ inline constexpr NodeId kController{Role::kController, 0};
 inline NodeId get_collector(uint16_t index) { return {Role::kCollector, index}; }
 StoredObject make_batch(Epoch epoch, uint32_t sequence, uint32_t record_count = 10);
 StoredObject make_manifest(Epoch epoch);
-StoredObject make_fence(Epoch epoch);
+StoredObject make_fence(Epoch epoch, bool is_complete = true);
 
 // Runs its tasks only when told to.
 class ManualExecutor final : public TaskExecutor {
@@ -37,11 +38,14 @@ struct TestProcess final : Transport {
     outbox.emplace_back(destination, std::move(message));
   }
   size_t get_queued_bytes(NodeId) const override { return 0; }
-  StateMachine& get_machine() { return replica ? static_cast<StateMachine&>(*replica) : *uploader; }
+  // The replica or uploader runs only once the time is admitted.
+  std::vector<StateMachine*> list_machines();
 
   std::vector<std::pair<NodeId, Message>> outbox;
   ManualExecutor executor;
   bool is_disk_stalled = false;
+  std::optional<AdmittedClock> clock;
+  std::optional<ClockAgreement> agreement;
   std::optional<LocalStore> store;
   std::optional<Replica> replica;
   std::optional<Uploader> uploader;
@@ -58,6 +62,8 @@ class ShardTest : public testing::Test {
   void start_writer(NodeId writer, const UploaderOptions& options = {kTiming});
   void stop_replica(uint16_t index) { processes_.erase(get_collector(index)); }
   void start_all_replicas(const MaintenanceOptions& options = {});
+  // The next process of `node` must ask for the time.
+  void reboot_host(NodeId node) { clock_records_[node].set_boot_id("former"); }
   // As SIGTERM does.
   void stop_replica_in_order(uint16_t index);
   MemoryDisk& get_disk(uint16_t index) { return disks_[get_collector(index)]; }
@@ -78,7 +84,9 @@ class ShardTest : public testing::Test {
   std::vector<StoredObject> upload_epochs(Epoch first, Epoch last);
   // Whether `object` was saved; empty while it has no result.
   std::optional<bool> get_result(const StoredObject& object) const;
-  // Runs until the read ends. Throws UnavailableError if it fails.
+  // As the version service of replica 0 does. Runs for a second.
+  void save_fence(const StoredObject& fence);
+  // Runs until the read ends, and omits expiry objects. Throws UnavailableError if it fails.
   Contents read_quorum(uint16_t index, Epoch first = 0, Epoch last = UINT64_MAX);
   // The error of a read; empty if it succeeds.
   std::string get_read_error(uint16_t index, Epoch first = 0, Epoch last = UINT64_MAX);
@@ -86,9 +94,11 @@ class ShardTest : public testing::Test {
   bool has_valid_copy(uint16_t index, const StoredObject& object);
   static Contents get_contents(const std::vector<StoredObject>& objects);
 
-  int64_t now_us_ = kTiming.get_start_us(kEpoch);  // Changing it steps every wall clock.
+  int64_t now_us_ = kTiming.get_start_us(kEpoch);  // True time. Raising it skips epochs.
   int64_t monotonic_us_ = 0;
-  std::map<NodeId, int64_t> clock_offsets_us_;
+  std::map<NodeId, int64_t> clock_offsets_us_;  // Errors of the admitted times.
+  std::map<NodeId, int64_t> clock_steps_us_;    // Of the system clocks.
+  std::map<NodeId, pb::ClockRecord> clock_records_;
   ShardLayout shards_;  // Both are for replicas that start later.
   bool is_shard_confirmed_ = true;
   std::map<NodeId, MemoryDisk> disks_;
@@ -98,7 +108,8 @@ class ShardTest : public testing::Test {
   std::map<ObjectId, bool> results_;
 
  private:
-  int64_t get_time_us(NodeId node) { return now_us_ + clock_offsets_us_[node]; }
+  TestProcess& start_process(NodeId node);
+  int64_t get_time_us(NodeId node) { return processes_.at(node).clock->get_time_us(); }
   void deliver_messages(NodeId source, TestProcess& process);
 };
 

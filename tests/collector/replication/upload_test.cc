@@ -93,11 +93,9 @@ TEST_F(UploadTest, FutureEpochWaitsUntilItBegins) {
   EXPECT_EQ(get_result(early_batch), true);
 }
 
-TEST_F(UploadTest, FenceRefusesOnlyItsEpochAndNeverOneThatHasBegun) {
-  upload_objects({make_fence(kEpoch), make_fence(kEpoch + 1)}, kController);
-  EXPECT_EQ(get_result(make_fence(kEpoch)), false);
-  EXPECT_EQ(get_result(make_fence(kEpoch + 1)), true);
-  run_for(2 * kTiming.epoch_us);
+TEST_F(UploadTest, FenceRefusesOnlyItsEpoch) {
+  run_for(2 * kTiming.epoch_us + kSecondUs);
+  save_fence(make_fence(kEpoch + 1));
   for (const Epoch epoch : {kEpoch, kEpoch + 1, kEpoch + 2}) {
     upload_objects({make_batch(epoch, 0), make_manifest(epoch)});
     EXPECT_EQ(get_result(make_manifest(epoch)), epoch != kEpoch + 1);
@@ -141,12 +139,15 @@ TEST_F(UploadTest, TheLastEpochBeforeAnAddedShardWaitsForThatShard) {
 
 TEST_F(UploadTest, RoleLimitsWhatAWriterMayUpload) {
   const NodeId other_router{Role::kRouter, 8};
-  start_writer(other_router);
-  const std::vector<std::pair<NodeId, StoredObject>> uploads{
-      {other_router, batch_}, {kController, batch_}, {kRouter, make_fence(kEpoch + 1)}};
+  const std::vector<std::pair<NodeId, StoredObject>> uploads{{other_router, batch_},
+                                                             {kController, batch_},
+                                                             {kRouter, make_fence(kEpoch + 1)},
+                                                             {kController, make_fence(kEpoch + 1)}};
   for (const auto& [writer, object] : uploads) {
+    start_writer(writer);
     EXPECT_THROW(upload_objects({object}, writer), InputError);
     processes_.erase(writer);
+    disks_[writer] = {};
   }
   EXPECT_EQ(read_quorum(0), Contents());
 }
