@@ -1,5 +1,7 @@
 # Retention that no clock and no single replica controls
 
+[Admitted time](admitted-time.md) and [expiry objects](expiry-objects.md) have since replaced all of this but the measurement of age.
+
 ## Problem
 
 On release 0.3.0, stepping all clocks 20 days ahead for 15 s deleted every epoch and left a retention boundary in

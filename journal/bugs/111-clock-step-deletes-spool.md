@@ -18,3 +18,9 @@ saving those epochs would add their traffic to the wrong period. No node can tel
 
 So the router now keeps such files in the directory `misdated`, from which an operator can return them to the spool. The directory has a
 [size limit](977-misdated-directory.md). `SpoolTest.BackwardStepOfAllClocksDropsNothing` expects the automatic upload to fail, and requires that a returned file is saved.
+
+## Closed
+
+With [admitted time](../admitted-time.md), a step back dates nothing, so no spooled epoch is in doubt. The directory `misdated` and the rule for dropping an epoch are gone.
+
+**Test:** `ClockStepTest.ABackwardStepOfAllClocksDropsNoSpooledEpoch`, the former expected failure's scenario.

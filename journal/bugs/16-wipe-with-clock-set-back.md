@@ -34,3 +34,10 @@ trace of it. They cannot tell this from a replaced disk beside a down replica, w
 epoch before the step looks like an intact disk, which `IsServedIncompleteFromABackupOfTheLastEpochBeforeTheStep` expects. It may lack late
 uploads of any epoch, so only refusing all repeated epochs after every crash beside a down replica would be safe. After a clock that was weeks ahead,
 that refuses weeks of new records.
+
+## Admitted time
+
+With [admitted time](../admitted-time.md), a step back repeats no epoch, so the rules above and the file per epoch are deleted. A backup is safe too.
+
+**Still open:** Both running replicas have clocks that are behind, one is wiped, and the other was stopped throughout and has booted since.
+`RepeatedEpochTest.IsServedIncompleteIfTheOtherReplicaWasStoppedThroughoutAndHasBooted` expects that failure.

@@ -23,3 +23,9 @@ operator who prefers that sets a limit above the disk's size. `ExpiryTest.FullDi
 
 **Rejected on paper:** Expiring the affected epochs after the disk loss would state the loss, but would also hide what the third
 replica holds of them.
+
+## Closed
+
+A replica now [deletes only expired epochs](../expiry-objects.md). With a full disk and a replica away, it stops acknowledging, and routers spool.
+
+**Test:** `ExpiryTest.FullDiskKeepsWhatAnAbsentReplicaLacksAndAcknowledgesNothing`, the former expected failure's scenario.

@@ -9,3 +9,8 @@
 - **Still open:** The receiver keeps the misdated flows, as IPFIX cannot retract them. If the collectors keep both recordings of a final epoch, its deleted log would be needed to send only the second, so a warning counts those records; `OnlyReportsASecondRecordingIfTheCollectorsKeepBoth` expects that failure. Epochs that 0.5.0 sent, or that precede the last 1,500 of the error, have no saved recording.
 
 **Cost:** Two more listings per output epoch, and one every ten polls. `state.json` grows by about 90 bytes per counted epoch.
+
+## Admitted time
+
+With [admitted time](../admitted-time.md), a step of the clocks misdates nothing. Only a wrong time that two collectors admitted does, and `reset-clock` can delete its records.
+The follower reopens an epoch when the recording that it has output is replaced, and no longer reads lists of misdated records. The receiver still keeps the flows that it got.

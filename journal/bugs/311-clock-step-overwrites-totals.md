@@ -39,3 +39,9 @@ still be those of the wrong recording.
 Test: `TotalsTest.TotalsThatReplaceThoseOfAnotherRecordingStayUnmeasured`, which failed before.
 
 **Cost:** The right recording after a corrected step forward is unmeasured too, if the wrong one's flows had expired. One more field, which 0.5.0 ignores.
+
+## Closed
+
+With [admitted time](../admitted-time.md), a step back records no epoch again. After `reset-clock`, another recording never replaces the totals of deleted flows.
+
+**Test:** `TotalsTest.KeepsTotalsOfDeletedFlowsIfAnotherRecordingOutlastsThem`, the former expected failure's scenario.

@@ -9,3 +9,5 @@
 **Tests:** `SpoolTest.MisdatedFileIsKeptUntilItsCopyIsWritten` and `OldestMisdatedFilesAreRemovedBeyondTheSpoolLimit`. Both failed before the fix.
 
 **Cost:** If the router restarts before the copy succeeds and the file's epoch has begun, the file is uploaded. That epoch then has two recordings and a `clock_error` gap.
+
+The directory and both tests were deleted with the change to [admitted time](../admitted-time.md).
