@@ -3,6 +3,7 @@
 #include <gtest/gtest.h>
 
 #include "common/base/log.h"
+#include "common/base/parallel.h"
 
 namespace flowstitch::simulation {
 namespace {
@@ -12,6 +13,7 @@ constexpr uint64_t kLongOutageSeedCount = 40;
 constexpr uint64_t kShardOutageSeedCount = 20;
 constexpr uint64_t kStorageSeedCount = 20;
 constexpr uint64_t kPipelineSeedCount = 8;
+constexpr uint64_t kSeedsPerThread = 20;
 
 class SimulationTest : public testing::Test {
  protected:
@@ -27,9 +29,14 @@ class SimulationTest : public testing::Test {
   // `counter_names` must each occur in some seed.
   static void run_seeds(uint64_t seed_count, Profile profile,
                         const std::vector<std::string>& counter_names) {
+    std::vector<SimulationResult> results(seed_count);
+    const size_t thread_count = get_usable_core_count(1 + seed_count / kSeedsPerThread);
+    run_tasks(seed_count, {thread_count}, [&](size_t seed, size_t /*thread_index*/) {
+      results[seed] = run_simulation(seed, InjectedBug::kNone, profile);
+    });
     std::map<std::string, uint64_t> totals;
     for (uint64_t seed = 0; seed < seed_count; ++seed) {
-      const SimulationResult result = run_simulation(seed, InjectedBug::kNone, profile);
+      const SimulationResult& result = results[seed];
       for (const auto& [property, description] : result.violations) {
         ADD_FAILURE() << "seed " << seed << " " << description;
       }
