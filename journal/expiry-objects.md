@@ -25,7 +25,10 @@ upgrade, and the replica copies those epochs again. A marker without an expiry o
 
 The simulation checks that a replica deletes only epochs beyond two replicas' limits, which the injected bug `kSingleRetentionVote` fails. Its durability checker no longer
 excuses a replica's own limit. `storage` passed 160 of 160 seeds, and `clock-steps` 157 of 160. In the three others, `reset-clock` had removed a marker from the future,
-which is its purpose, so the checker now allows that.
+which is its purpose, so the checker now allows that. Another 160 seeds of each profile then passed.
+
+Three real collectors were upgraded one by one from 0.6.0, after one of them had deleted an unexpired epoch. The upgraded replica copied it back, all three served
+it, and it expired with a second limit on either release. No saved batch was missing from an answer. That run needs the former binary, so it is not a test.
 
 ## Cost
 
