@@ -164,11 +164,10 @@ void Checker::check_coverage_claims(const collector::EpochReport& report) {
   const pb::CoverageSummary& summary = report.get_summary();
   const Epoch epoch = summary.epoch();
   std::map<Path, double> claims;
-  for (const RouterId egress : report.get_edge_routers()) {
-    report.visit_paths(egress, [&](const collector::RoutedPath& path, double coverage) {
-      claims[{path.routers.begin(), path.routers.end()}] = coverage;
-    });
-  }
+  visit_selected_paths(report.get_paths(), {},
+                       [&](const collector::RoutedPath& path, double coverage) {
+                         claims[{path.routers.begin(), path.routers.end()}] = coverage;
+                       });
   double missing_count = 0;
   double admitted_count = 0;
   for (FlowId flow = 0; flow < traffic_.get_flows().size(); ++flow) {

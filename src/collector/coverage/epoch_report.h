@@ -46,11 +46,6 @@ class EpochReport {
   // The result of compute_pair_bounds for the edge routers. The last one is cached.
   std::shared_ptr<const PairMatrix> get_pair_bounds(size_t group_size = 1) const;
 
-  // Evaluates and visits the paths to the edge router `egress`.
-  void visit_paths(RouterId egress, const PathVisitor& visit_path) const {
-    visit_selected_paths(*paths_, {.egress = egress}, visit_path);
-  }
-
  private:
   void add_measurements(const EpochHistory& history);
 

@@ -240,8 +240,8 @@ CoveragePeriod PeriodService::read_period(EpochRange range, const MergeWait& wai
                                           MissingReports missing_reports) {
   CoveragePeriod period;
   // Callers omit from `range` the epochs that another shard has deleted.
-  period.set_first_awaited_epoch(
-      std::max({summaries_.get_finality_boundary(), store_.get_first_served_epoch(), range.first}));
+  period.set_first_awaited_epoch(std::max(
+      {summaries_.get_first_awaited_epoch(), store_.get_first_served_epoch(), range.first}));
   range.last = std::min(range.last, reports_.get_open_epoch() - 1);
   if (range.get_epoch_count() == 0) return period;
   const std::vector<EpochDigest> digests = store_.read_quorum_digests(range.first, range.last);

@@ -17,14 +17,12 @@ bool is_worth_merging(const pb::CoverageSummary& summary, const Timing& timing, 
 }  // namespace
 
 SummaryService::SummaryService(ReportService& reports, ObjectStore& store, Pipeline& pipeline,
-                               ByteCounter count_merged_bytes,
-                               std::function<Epoch()> get_majority_epoch)
+                               ByteCounter count_merged_bytes)
     : reports_(reports),
       store_(store),
       cache_(store),
       pipeline_(pipeline),
-      count_merged_bytes_(std::move(count_merged_bytes)),
-      get_majority_epoch_(std::move(get_majority_epoch)) {}
+      count_merged_bytes_(std::move(count_merged_bytes)) {}
 
 Step SummaryService::make_byte_count_step() {
   return {.name = kByteCountStepName,
@@ -81,13 +79,6 @@ Epoch SummaryService::find_latest_epoch() {
 
 Epoch SummaryService::get_first_awaited_epoch() const {
   return reports_.get_open_epoch() - kAwaitedEpochCount;
-}
-
-Epoch SummaryService::get_finality_boundary() const {
-  const Epoch majority_epoch = get_majority_epoch_();
-  if (majority_epoch == 0) return get_first_awaited_epoch();
-  return std::min(get_first_awaited_epoch(),
-                  std::max(majority_epoch, kAwaitedEpochCount) - kAwaitedEpochCount);
 }
 
 CoverageSummaryPointer SummaryService::update_merged_bytes(const CoverageSummaryPointer& summary,
@@ -152,9 +143,9 @@ CoverageSummaryPointer SummaryService::publish_summary(const EpochSnapshotPointe
   return summary;
 }
 
-// The result is not cached, because the clock may have stepped forward.
+// The result is not cached, because it depends on the time and not on the objects.
 CoverageSummaryPointer SummaryService::apply_finality(const CoverageSummaryPointer& summary) const {
-  if (summary->is_final() || summary->epoch() >= get_finality_boundary()) return summary;
+  if (summary->is_final() || summary->epoch() >= get_first_awaited_epoch()) return summary;
   const auto final_summary = std::make_shared<pb::CoverageSummary>(*summary);
   final_summary->set_is_final(true);
   return final_summary;

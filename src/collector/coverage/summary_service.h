@@ -34,11 +34,8 @@ class SummaryService {
   // Sums the merged flows of all shards. Blocks, and throws UnavailableError.
   using ByteCounter = std::function<uint64_t(Epoch, const std::stop_token&)>;
 
-  // `get_majority_epoch` returns ShardClock::majority_epoch, and must not block.
-  SummaryService(
-      ReportService& reports, ObjectStore& store, Pipeline& pipeline,
-      ByteCounter count_merged_bytes,
-      std::function<Epoch()> get_majority_epoch = [] { return Epoch{0}; });
+  SummaryService(ReportService& reports, ObjectStore& store, Pipeline& pipeline,
+                 ByteCounter count_merged_bytes);
 
   // The pipeline must run this step, so that no report depends on the duration of a merge or on
   // another shard.
@@ -55,11 +52,8 @@ class SummaryService {
 
   // The latest epoch whose report is published.
   Epoch find_latest_epoch();
-  // By this replica's clock, the first epoch whose manifests are still awaited.
+  // The reports of earlier epochs are final even if a router has sent no manifest.
   Epoch get_first_awaited_epoch() const;
-  // The same by the clocks of a majority, so never later. The reports of earlier epochs are final
-  // even if a router has sent no manifest.
-  Epoch get_finality_boundary() const;
 
   SummaryCache& get_cache() { return cache_; }
   // Returns `summary` with current merged bytes, or without any if they have not been counted yet.
@@ -79,7 +73,6 @@ class SummaryService {
   SummaryCache cache_;
   Pipeline& pipeline_;
   const ByteCounter count_merged_bytes_;
-  const std::function<Epoch()> get_majority_epoch_;
 };
 
 }  // namespace flowstitch::collector

@@ -64,10 +64,8 @@ struct LineNetwork {
   ReportService reports{{kTiming, 3}, store, history_builder, get_time_us};
   std::function<uint64_t()> count_merged_bytes = [] { return 0; };
   Pipeline pipeline{kTiming};
-  std::atomic<Epoch> majority_epoch = 0;
   SummaryService summaries{reports, store, pipeline,
-                           [this](auto&&...) { return count_merged_bytes(); },
-                           [this] { return majority_epoch.load(); }};
+                           [this](auto&&...) { return count_merged_bytes(); }};
   PeriodService periods{reports, summaries, store,
                         [](auto, auto) { return pb::CoverageSummaryList(); }};
 };

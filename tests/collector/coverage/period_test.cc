@@ -233,12 +233,11 @@ TEST_F(PeriodTest, AwaitsAnEmptyEpochThatPrecedesAFinalOne) {
   EXPECT_TRUE(periods.read_period(kRange).is_final(kRange));
 }
 
-TEST_F(PeriodTest, OneFastClockMakesNoEpochFinal) {
+TEST_F(PeriodTest, AnIncompleteEpochIsFinalOnlyAfterTenEpochs) {
   constexpr EpochRange kRange{kEpoch, kEpoch};
   save_late_manifest(kEpoch, store);
-  now_us = kTiming.get_end_us(kEpoch + 60);
   for (const Epoch age : {2, 10, 11}) {
-    majority_epoch = kEpoch + age;
+    now_us = kTiming.get_start_us(kEpoch + age);
     EXPECT_EQ(summaries.get_summary(kEpoch)->is_final(), age > kAwaitedEpochCount);
     EXPECT_EQ(periods.read_period(kRange).is_final(kRange), age > kAwaitedEpochCount);
   }
