@@ -136,6 +136,32 @@ def test_heat_map_selects_and_marks_a_pair(cluster, page, open_view):
     assert position == pytest.approx([2 * offset, 0], abs=3)
 
 
+def test_a_grouped_heat_map_selects_the_worst_pair_of_a_cell(cluster, page, open_view):
+    source = """{
+        const fetchOriginal = fetch;
+        window.fetch = (url, options) =>
+            fetchOriginal(String(url).replace(/max_size=\\d+/, 'max_size=2'), options);
+    }"""
+    script = page.browser.execute_cdp_cmd(
+        "Page.addScriptToEvaluateOnNewDocument", {"source": source}
+    )
+    try:
+        open_view(epoch=cluster.first_epoch)
+    finally:
+        page.browser.execute_cdp_cmd("Page.removeScriptToEvaluateOnNewDocument", script)
+    pairs = cluster.get_json("/v1/report/pairs", epoch=cluster.first_epoch, max_size=2)
+    names = pairs["routers"]
+    assert page.get_text("#heat-map .column-labels small").splitlines() == names[::2]
+    canvas = page.find_element("#heat-map canvas")
+    offset = canvas.size["width"] // 4
+    ActionChains(page.browser).move_to_element_with_offset(
+        canvas, offset, -offset
+    ).click().perform()
+    page.wait_until_loaded()
+    ingress = names[pairs["worst_pair"][0][1] // 2]
+    assert [row["Path"] for row in page.read_table("#paths")] == [f"{ingress} → core → {names[2]}"]
+
+
 def test_link_reproduces_the_view_on_another_collector(cluster, page, open_view, period):
     open_view(view="search")
     page.enter_text("#protocol", "udp\n")
