@@ -89,6 +89,9 @@ Parsing the manifests takes 0.12 s, and computing the routes 0.2 to 0.4 s if non
 Its paths cost 300 to 450 ns each. On meshes and dense networks, over half of the time joins tile lists, at about 100 ns per overlap. Only skipping
 the times at which a path cannot have its minimum would remove that, and no cheap proof of those was found.
 
+At the design target on 36 hosts, before revisions kept path results, the report still ended 2.2 to 3.2 s after the last manifest, beside a merge on the same cores. A report of the
+incomplete epoch was probably under way by then. A third of a report's elapsed time is the audit join, which has one thread. Neither was changed.
+
 ## Grids
 
 Classes remain for egress routers with exponentially many paths. Where every table overflows they are tighter than before, but still slow:
