@@ -25,7 +25,7 @@ int64_t measure_origin_us(const std::function<int64_t()>& read_time_us) {
 
 AdmittedClock::AdmittedClock(const Timing& timing, HostClocks host, const pb::ClockRecord& record)
     : host_(std::move(host)),
-      tolerance_us_(kSecondUs + 2 * timing.clock_error_us),
+      tolerance_us_(get_clock_tolerance_us(timing)),
       floor_us_(record.time_us()),
       system_error_us_(record.system_error_us()),
       system_origin_us_(host_.read_system_origin_us()),

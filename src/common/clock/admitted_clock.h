@@ -19,6 +19,11 @@ inline constexpr int64_t kMaxOriginErrorUs = 100;
 // Returns the origin of the clock that `read_time_us` reads.
 int64_t measure_origin_us(const std::function<int64_t()>& read_time_us);
 
+// Two clocks agree if they differ by at most this much.
+inline int64_t get_clock_tolerance_us(const Timing& timing) {
+  return kSecondUs + 2 * timing.clock_error_us;
+}
+
 struct HostClocks {
   std::string boot_id;
   std::function<int64_t()> read_boot_us;  // Thread-safe.
@@ -40,7 +45,6 @@ class AdmittedClock {
   int64_t get_system_origin_us() const;
   int64_t read_boot_us() const { return host_.read_boot_us(); }
   int64_t get_floor_us() const { return floor_us_; }
-  // Two clocks agree if they differ by at most this much.
   int64_t get_tolerance_us() const { return tolerance_us_; }
 
   bool is_admitted() const;

@@ -6,6 +6,7 @@
 #include "common/base/heap.h"
 #include "common/base/invariant.h"
 #include "common/base/log.h"
+#include "common/clock/admitted_clock.h"
 #include "common/protocol/control.h"
 #include "common/protocol/manifest.h"
 #include "router/node/epoch_recovery.h"
@@ -31,7 +32,7 @@ RecorderOptions make_recorder_options(const RouterOptions& options, const Packet
 // time to that of the true epoch.
 void discard_future_epochs(const Timing& timing, int64_t now_us, std::vector<EpochState>& epochs) {
   // An earlier process may have had a clock that was ahead, but agreed with this one.
-  const Epoch last_epoch = timing.get_epoch(now_us + kSecondUs + 2 * timing.clock_error_us);
+  const Epoch last_epoch = timing.get_epoch(now_us + get_clock_tolerance_us(timing));
   for (; !epochs.empty() && epochs.back().checkpoint.epoch() > last_epoch; epochs.pop_back()) {
     log_warning("discarding epoch {} of the previous process, because it has not begun",
                 epochs.back().checkpoint.epoch());

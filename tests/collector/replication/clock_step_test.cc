@@ -32,16 +32,17 @@ class ClockStepTest : public ShardTest {
     reboot_host(get_collector(index));
   }
 
-  // As `flowstitch reset-clock` does for each replica.
+  // As `flowstitch reset-clock` does.
+  void reset_replica(uint16_t index) {
+    stop_replica(index);
+    MemoryDisk& disk = get_disk(index);
+    for (const auto& path : list_future_store_paths(disk, kTiming, now_us_)) disk.remove_path(path);
+    clock_records_[get_collector(index)] = {};
+    reboot_host(get_collector(index));
+  }
+
   void reset_all_replicas(const MaintenanceOptions& options = {}) {
-    for (uint16_t index = 0; index < kReplicaCount; ++index) {
-      stop_replica(index);
-      MemoryDisk& disk = get_disk(index);
-      for (const auto& path : list_future_store_paths(disk, kTiming, now_us_))
-        disk.remove_path(path);
-      clock_records_[get_collector(index)] = {};
-      reboot_host(get_collector(index));
-    }
+    for (uint16_t index = 0; index < kReplicaCount; ++index) reset_replica(index);
     start_all_replicas(options);
     clock_records_[kRouter] = {};
     start_writer(kRouter);
@@ -170,6 +171,21 @@ TEST_F(ClockStepTest, AResetDeletesOnlyWhatAWrongTimeHasDatedInTheFuture) {
   reset_all_replicas();
   expected.merge(save_open_epoch());
   EXPECT_EQ(read_quorum(0), expected);
+}
+
+// Open: no saved object states the reset, so the other replicas copy the deleted epoch again.
+TEST_F(ClockStepTest, AReplicaThatMissedTheResetBringsNoFutureEpochBack) {
+  constexpr Epoch kFutureEpoch = kEpoch + 20;
+  step_all_clocks(20 * kTiming.epoch_us);
+  for (uint16_t index = 0; index < kReplicaCount; ++index) reboot_host(get_collector(index));
+  start_all_replicas();
+  ASSERT_EQ(get_result(upload_epochs(kFutureEpoch, kFutureEpoch).back()), true);
+  step_all_clocks(0);
+  for (const uint16_t index : {0, 1}) reset_replica(index);
+  start_all_replicas();
+  run_for(kTiming.get_end_us(kFutureEpoch) - now_us_);
+  const Contents contents = read_quorum(0, kFutureEpoch, kFutureEpoch);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, Contents()), "contents");
 }
 
 TEST_F(ClockStepTest, WipedReplicaWithASlowClockDoesNotVoteOnRecentEpochs) {

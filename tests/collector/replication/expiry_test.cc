@@ -1,4 +1,5 @@
 // What a shard remembers of expired and deleted epochs across restarts and replacements.
+#include <gtest/gtest-spi.h>
 
 #include "collector/replication/retention_marker.h"
 #include "common/base/log.h"
@@ -80,6 +81,9 @@ TEST_F(ExpiryTest, AMarkerFromAWrongTimeOnAReturningReplicaExpiresNothing) {
   start_replica(2);
   run_for(kTiming.epoch_us);
   for (const uint16_t index : {0, 1}) EXPECT_EQ(read_quorum(index), expected);
+  // Open: the replica that missed the reset regards the epochs before its marker as expired.
+  const Contents contents = read_quorum(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(contents, expected), "contents");
 }
 
 TEST_F(ExpiryTest, OneReplicaWhoseTimeIsAheadExpiresNothing) {
