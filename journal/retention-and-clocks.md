@@ -87,7 +87,7 @@ that is set aside must stay searchable. That can wait until the epoch is about t
 | The later recording always wins | Not built. A wrong backward step would hide the real history. |
 | Collectors save a list of the misdated ids in the epoch | Chosen (`e4fd4a7`). The list changes the digest, so replicas agree and every cache is outdated. |
 
-Two rules write a list; [retention.md](../docs/retention.md#misdated-records) has both. In the second history above, the
+Two rules write a list; [retention.md](../docs/clocks.md#two-recordings) has both. In the second history above, the
 first rule sets the one correct minute aside. The clocks are then wrong for longer than they were right, and no bill is doubled.
 
 A review found a false positive in the second rule. A clock that ran behind over two ordinary restarts enclosed the true

@@ -98,7 +98,8 @@ def test_added_shard_takes_half_of_the_later_flows_and_no_answer_changes(tmp_pat
 
         def read_responses():
             texts = (cluster.get_text(f"/v1/{route}", **query) for route, query in requests)
-            return [sorted(text.splitlines()) for text in texts]
+            # Rows have no order, and in JSON each but the first follows a comma.
+            return [sorted(line.lstrip(",") for line in text.splitlines()) for text in texts]
 
         # Only epochs that can expire make a request ask the other shards for their retention.
         expirable_seconds = (shard_epoch + 3) * cluster.description["epoch_us"] / 1e6
