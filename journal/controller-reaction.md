@@ -35,6 +35,17 @@ The limit is about 0.2 s: one round trip of 80 ms each for etcd's quorum and a s
 plan searches keep finding small gains, so every second event waited for one, which took 2 to 6 s on the loaded VM. A search now yields for up to a
 sixth of an epoch, except in a new overload. The decision for the boundary cannot yield.
 
+From detection to sending, with all 1,000 routers on the one VM:
+
+| Scenario | 0.6.0, on 8 cores | Median | Worst | Load on 32 cores |
+|---|--:|--:|--:|--:|
+| `dense-1000` | No range moved | 0.6 s (0.2 s under a level plan) | 2.7 s | 20 to 76 |
+| `flaps-1000` | 8 s, and 19 s at worst | 2.6 s | 6.8 s | 120 to 200 |
+
+Both miss the targets of 0.5 s and 2 s. The second row says little, because the controller had a fraction of a core per thread. A pattern plan costs 0.4 to 0.55 s
+per event even without that, so the median needs an assessment that visits only the changed routes. In its second epoch, `dense-1000` ran at 0.35 and 78.5% with events,
+where `plan --time-limit 10` gives 0.46 and 79.0% for the demands without them. No run was long enough to compare a third epoch without events.
+
 Not built:
 
 - **A second planner for searches,** whose results pass through the first one. No event would wait for a search, but a surge would take a further assessment,
