@@ -46,6 +46,10 @@ Both miss the targets of 0.5 s and 2 s. The second row says little, because the 
 per event even without that, so the median needs an assessment that visits only the changed routes. In its second epoch, `dense-1000` ran at 0.35 and 78.5% with events,
 where `plan --time-limit 10` gives 0.46 and 79.0% for the demands without them. No run was long enough to compare a third epoch without events.
 
+At the design target in three sites, with 8 cores for the leader, the median was 0.86 s (solved after 0.51), the 90th percentile 1.9 s and the worst 5.35 s. That build still
+let a search yield only once. Its slowest solves, of 1.9 to 3.3 s, fell within the long solve for the next epoch. Versions of 1.1 MB took 0.45 to 0.75 s from solved to sent.
+The site that was cut off did not hold the leader, whose versions continued.
+
 Not built:
 
 - **A second planner for searches,** whose results pass through the first one. No event would wait for a search, but a surge would take a further assessment,
