@@ -87,6 +87,18 @@ TEST_F(RetentionTest, AWitnessAboveItsSizeLimitVouchesForEveryEpoch) {
   EXPECT_EQ(read_quorum(1), expected);
 }
 
+TEST_F(RetentionTest, CatchUpEndsAlthoughThePeersDeleteAnEpochThatTheyListed) {
+  upload_epochs(kEpoch - 1, kEpoch);
+  start_all_replicas({.retention_bytes = 1});
+  get_disk(0) = {};
+  start_replica(0);
+  should_drop_message_ = [](NodeId, const Message& message) { return !message.payload.empty(); };
+  run_for(kTiming.epoch_us);
+  ASSERT_FALSE(get_process(0).replica->get_health().is_caught_up);
+  run_for(5 * kTiming.epoch_us);
+  EXPECT_TRUE(get_process(0).replica->get_health().is_caught_up);
+}
+
 // Billing saves an epoch's totals while it is the second last.
 TEST_F(RetentionTest, TwoSizeLimitsExpireAllButTheLastTwoEpochs) {
   const std::vector<StoredObject> objects = upload_epochs(kEpoch - 9, kEpoch - 1);
