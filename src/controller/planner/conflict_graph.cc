@@ -5,6 +5,8 @@
 #include <bit>
 #include <memory>
 
+#include "controller/planner/task_pool.h"
+
 namespace flowstitch::controller {
 namespace {
 
@@ -158,7 +160,7 @@ ConflictFinder::ConflictFinder(const ContextGraph& graph)
   const size_t block_count = (targets.size() + kWordBitCount - 1) / kWordBitCount;
   downstream_.target_sets.resize(block_count);
   upstream_.target_sets.resize(block_count);
-  run_tasks(block_count, graph.get_threads(), [&](size_t block, size_t) {
+  run_pooled_tasks(block_count, graph.get_threads(), [&](size_t block, size_t) {
     std::vector<uint64_t> sets(graph.get_routed_count());
     const size_t first = block * kWordBitCount;
     for (size_t bit = 0; bit < std::min(kWordBitCount, targets.size() - first); ++bit) {
@@ -182,39 +184,45 @@ bool ConflictFinder::find_conflicts(const std::function<bool(ContextId)>& is_sel
   std::vector<std::unique_ptr<ConflictSearch>> searches(graph_.get_threads().thread_count);
   std::atomic<size_t> entry_count = 0;
   std::atomic<bool> is_abandoned = false;
-  run_tasks(graph_.get_router_count(), graph_.get_threads(), [&](size_t router, size_t thread) {
-    if (entry_count > kMaxConflictEntryCount || (is_expired && is_expired())) is_abandoned = true;
-    if (is_abandoned) return;
-    if (!searches[thread]) searches[thread] = std::make_unique<ConflictSearch>(graph_);
-    ConflictSearch& search = *searches[thread];
-    const auto [first_id, end_id] = graph_.get_routed_interval(router);
-    search.start_router(first_id, end_id);
-    std::vector<ContextId> roots;
-    const auto add_conflicts = [&](const WalkIndex& index, VertexId vertex,
-                                   const WalkIndex& opposite) {
-      roots.clear();
-      for (const WalkIndex::Step& step : opposite.steps[vertex]) {
-        if (is_selected(step.id)) roots.push_back(step.id);
-      }
-      search.add_conflicts(index, vertex, roots);
-    };
-    for (ContextId id = first_id; id < end_id; ++id) {
-      const auto [tail, head] = graph_.get_arc(id);
-      if (upstream_.steps[head][0].id == id) add_conflicts(downstream_, head, upstream_);
-      if (downstream_.steps[tail][0].id == id) add_conflicts(upstream_, tail, downstream_);
-    }
-    size_t capacity = 0;
-    for (ContextId id = first_id; id < end_id; ++id) capacity += search.get_list_size(id);
-    std::vector<ContextId>& buffer = result.buffers_[router];
-    buffer.clear();
-    buffer.reserve(capacity);
-    for (ContextId id = first_id; id < end_id; ++id) {
-      const size_t offset = buffer.size();
-      search.append_list(id, buffer);
-      result.lists_[id] = std::span(buffer).subspan(offset);
-    }
-    entry_count += buffer.size();
-  });
+  run_pooled_tasks(graph_.get_router_count(), graph_.get_threads(),
+                   [&](size_t router, size_t thread) {
+                     if (entry_count > kMaxConflictEntryCount || (is_expired && is_expired()))
+                       is_abandoned = true;
+                     if (is_abandoned) return;
+                     if (!searches[thread])
+                       searches[thread] = std::make_unique<ConflictSearch>(graph_);
+                     ConflictSearch& search = *searches[thread];
+                     const auto [first_id, end_id] = graph_.get_routed_interval(router);
+                     search.start_router(first_id, end_id);
+                     std::vector<ContextId> roots;
+                     const auto add_conflicts = [&](const WalkIndex& index, VertexId vertex,
+                                                    const WalkIndex& opposite) {
+                       roots.clear();
+                       for (const WalkIndex::Step& step : opposite.steps[vertex]) {
+                         if (is_selected(step.id)) roots.push_back(step.id);
+                       }
+                       search.add_conflicts(index, vertex, roots);
+                     };
+                     for (ContextId id = first_id; id < end_id; ++id) {
+                       const auto [tail, head] = graph_.get_arc(id);
+                       if (upstream_.steps[head][0].id == id)
+                         add_conflicts(downstream_, head, upstream_);
+                       if (downstream_.steps[tail][0].id == id)
+                         add_conflicts(upstream_, tail, downstream_);
+                     }
+                     size_t capacity = 0;
+                     for (ContextId id = first_id; id < end_id; ++id)
+                       capacity += search.get_list_size(id);
+                     std::vector<ContextId>& buffer = result.buffers_[router];
+                     buffer.clear();
+                     buffer.reserve(capacity);
+                     for (ContextId id = first_id; id < end_id; ++id) {
+                       const size_t offset = buffer.size();
+                       search.append_list(id, buffer);
+                       result.lists_[id] = std::span(buffer).subspan(offset);
+                     }
+                     entry_count += buffer.size();
+                   });
   if (is_abandoned) {
     result.lists_.clear();
     result.buffers_.clear();

@@ -141,7 +141,7 @@ void ContextGraph::number_contexts(std::span<const uint8_t> is_routed) {
     }
   }
   first_routed_ids_.push_back(next_routed_id);
-  run_tasks(router_count_, threads_, [&](size_t target, size_t) {
+  run_pooled_tasks(router_count_, threads_, [&](size_t target, size_t) {
     for (uint32_t& index : contexts_by_target_[target]) index = sorted_ids_[index];
   });
 }

@@ -24,7 +24,9 @@ void analyze_link_failure(const PlanInput& intact, const RangeAssignment& assign
     link.is_up &= std::minmax(link.source, link.target) !=
                   std::minmax(failure.link.source, failure.link.target);
   }
-  OnlinePlanner planner(options, intact.routers.size(), intact.edge_routers, intact.demands);
+  // The failures already use all threads.
+  OnlinePlanner planner({options.min_coverage_cap, options.allow_overlap}, intact.routers.size(),
+                        intact.edge_routers, intact.demands);
   planner.set_topology(input.network.topology);
   input.network.loads = planner.list_model_loads();
   input.forecast = make_steady_forecast(input.network);

@@ -24,9 +24,9 @@ namespace {
 constexpr int kPlanFormatVersion = 1;
 constexpr size_t kMaxSummaryRowCount = 10;
 constexpr double kUsableTimeShare = 0.95;
-constexpr double kPlanTimeShare = 0.85;
+constexpr double kPlanTimeShare = 0.82;
 // Of the time that remains after the plan. The two alternatives share the rest.
-constexpr double kBoundTimeShare = 0.4;
+constexpr double kBoundTimeShare = 0.3;
 constexpr double kRepairTimeShare = 0.05;  // For each stage of the repair of one link failure.
 
 struct PlanReport {
@@ -253,8 +253,8 @@ std::string write_offline_plan(const OfflinePlanRequest& request) {
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
   Planner planner(request.options);
   const PlanInput input = read_plan_input(request, planner);
-  const int64_t end_us = start_us + convert_to_us(kUsableTimeShare * request.time_limit_seconds -
-                                                  estimate_output_seconds(input));
+  int64_t end_us = start_us + convert_to_us(kUsableTimeShare * request.time_limit_seconds -
+                                            estimate_output_seconds(input));
   // For a solve that may take `time_share` of the time that remains now. None runs beyond `end_us`.
   const auto make_timer = [&](double time_share) -> SolveTimer {
     const double limit_us =
@@ -269,6 +269,8 @@ std::string write_offline_plan(const OfflinePlanRequest& request) {
   report.plan = planner.solve(input, make_timer(kPlanTimeShare));
   if (report.plan.evaluation.min_coverage < kFullCoverage) {
     report.bound = planner.compute_upper_bound(input, make_timer(kBoundTimeShare));
+    // A solve with overlap takes about three times as long to evaluate its result.
+    end_us -= convert_to_us(2 * estimate_output_seconds(input));
     report.alternatives = solve_alternatives(planner, input, report.plan, make_timer(0.5));
   }
   if (report.plan.limiting_routers.empty() && report.alternatives) {

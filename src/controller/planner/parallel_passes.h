@@ -6,8 +6,8 @@
 #include <span>
 #include <vector>
 
-#include "common/base/parallel.h"
 #include "controller/planner/context_graph.h"
+#include "controller/planner/task_pool.h"
 
 namespace flowstitch::controller {
 
@@ -15,7 +15,7 @@ namespace flowstitch::controller {
 template <typename Visitor>
 void visit_indexes(const ThreadOptions& threads, size_t count, const Visitor& visit) {
   constexpr size_t kChunkSize = 4096;
-  run_tasks((count + kChunkSize - 1) / kChunkSize, threads, [&](size_t chunk, size_t) {
+  run_pooled_tasks((count + kChunkSize - 1) / kChunkSize, threads, [&](size_t chunk, size_t) {
     const size_t end = std::min(count, (chunk + 1) * kChunkSize);
     for (size_t index = chunk * kChunkSize; index < end; ++index) visit(index);
   });
@@ -26,8 +26,8 @@ template <typename Function>
 auto map_target_groups(const ContextGraph& graph, const Function& compute) {
   const std::vector<std::vector<RouterId>>& groups = graph.get_target_groups();
   std::vector<decltype(compute(std::span<const RouterId>()))> results(groups.size());
-  run_tasks(groups.size(), graph.get_threads(),
-            [&](size_t group, size_t) { results[group] = compute(groups[group]); });
+  run_pooled_tasks(groups.size(), graph.get_threads(),
+                   [&](size_t group, size_t) { results[group] = compute(groups[group]); });
   return results;
 }
 

@@ -4,11 +4,11 @@
 #include <cmath>
 #include <random>
 
-#include "common/base/parallel.h"
 #include "controller/planner/cuts.h"
 #include "controller/planner/master_problem.h"
 #include "controller/planner/objective.h"
 #include "controller/planner/overlap.h"
+#include "controller/planner/task_pool.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -200,7 +200,7 @@ class ColumnGeneration {
     smooth_prices(smoothing);
     std::vector<PricingTask> tasks = list_tasks(solution);
     const ThreadOptions threads{static_cast<size_t>(std::max(problem_.options.thread_count, 1))};
-    run_tasks(tasks.size(), threads, [&](size_t index, size_t /*thread_index*/) {
+    run_pooled_tasks(tasks.size(), threads, [&](size_t index, size_t /*thread_index*/) {
       if (!problem_.is_expired()) run_task(tasks[index]);
     });
     std::erase_if(tasks, [](const PricingTask& task) { return task.result.empty(); });

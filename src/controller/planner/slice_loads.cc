@@ -84,7 +84,7 @@ void SliceLoads::update_path_weights(double path_scale) {
   const double cap = objective_.get_problem().options.min_coverage_cap;
   if (cap == 0) return;
   const auto visit_routers = [&](const auto& visit) {
-    run_tasks(state_.tables.size(), graph_.get_threads(), [&](size_t router, size_t) {
+    run_pooled_tasks(state_.tables.size(), graph_.get_threads(), [&](size_t router, size_t) {
       visit(static_cast<RouterId>(router), graph_.get_routed_interval(router));
     });
   };

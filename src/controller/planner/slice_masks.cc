@@ -26,7 +26,7 @@ std::vector<uint64_t> list_slice_bounds(std::span<const HashRanges> ranges,
                                         const ThreadOptions& threads) {
   // Millions of ranges share a few hundred bounds. A cache of recent ones spares sorting them all.
   std::vector<std::vector<uint64_t>> parts(threads.thread_count);
-  run_tasks(parts.size(), threads, [&](size_t part, size_t) {
+  run_pooled_tasks(parts.size(), threads, [&](size_t part, size_t) {
     std::vector<uint64_t> recent_bounds(kBucketCount + 1);
     std::vector<uint64_t> found_bounds;
     const size_t end = ranges.size() * (part + 1) / parts.size();

@@ -150,7 +150,7 @@ double SliceSearch::run_sweep(const SweepOptions& options, const DeadlineCheck& 
     loads_.update_multipliers(options.multiplier_step * static_cast<double>(busy_workers.size()) /
                               static_cast<double>(run_count));
     loads_.update_path_weights(options.path_scale);
-    run_tasks(busy_workers.size(), threads, [&](size_t index, size_t) {
+    run_pooled_tasks(busy_workers.size(), threads, [&](size_t index, size_t) {
       if (!is_expired || !is_expired()) busy_workers[index]->visit_next_run(options.work_limit);
     });
   }

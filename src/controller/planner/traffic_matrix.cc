@@ -64,7 +64,7 @@ void TrafficMatrix::scale_to_loads(const ContextGraph& graph,
   };
   const std::vector<RouterId>& targets = graph.get_endpoints().edge_routers;
   std::vector<std::vector<PathSums>> thread_sums(graph.get_threads().thread_count);
-  run_tasks(targets.size(), graph.get_threads(), [&](size_t index, size_t thread) {
+  run_pooled_tasks(targets.size(), graph.get_threads(), [&](size_t index, size_t thread) {
     const RouterId target = targets[index];
     std::vector<PathSums>& sums = thread_sums[thread];
     sums.assign(graph.get_vertex_count(), PathSums());

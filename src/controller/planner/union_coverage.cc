@@ -30,7 +30,7 @@ std::vector<double> compute_uncovered_shares(const ContextGraph& graph,
   std::vector<SliceMasks> thread_masks(graph.get_threads().thread_count);
   for (const SliceGroup& group : SliceGroup::list_groups(ranges, graph.get_threads())) {
     const SliceMasks masks = group.compute_masks(ranges, graph.get_threads());
-    run_tasks(targets.size(), graph.get_threads(), [&](size_t index, size_t thread) {
+    run_pooled_tasks(targets.size(), graph.get_threads(), [&](size_t index, size_t thread) {
       compute_uncovered_masks(graph, targets[index], masks, thread_masks[thread]);
       for (const RouterId source : graph.get_endpoints().edge_routers) {
         shares[targets[index] * router_count + source] +=

@@ -196,7 +196,7 @@ double bound_by_path_weights(const PlanningProblem& problem, const SolveClock& c
         mean_weights[id] += kAveragingStep * (weights[id] - mean_weights[id]);
         if (graph.get_context(id).previous == kNoRouter) cap_weight -= mean_weights[id];
       }
-      run_tasks(router_count, graph.get_threads(), [&](size_t router, size_t) {
+      run_pooled_tasks(router_count, graph.get_threads(), [&](size_t router, size_t) {
         sums[router] = solve_knapsack(problem, router, mean_weights);
         shift_widths(problem, router, weights, step, widths);
         scale_to_budget(problem, router, widths);
