@@ -86,3 +86,31 @@ b190187e, seed 1, six runs at once:
 | hierarchy, ample | .850 / .961 | .862 / .960 |
 | dense, ample | .522 / .743 | .525 / .757 |
 | mesh, ample (595c284f, converged after 89 s) | .574 / .925 | .574 / .925 |
+
+## Ten seconds, and where the time goes
+
+7b17b50f on 8 idle cores; docs/performance.md has all networks of 1,000 routers. Three alternating runs:
+
+| Hierarchy of 1,000 | 0.6.0 | Now |
+|---|---|---|
+| Full | .217 / .646 in each | .320 to .324 / .634 |
+| Ample | .804 to .805 / .966 | .844 to .848 / .958 to .959 |
+
+With 2,000 routers, single runs gave .215 / .610 and .688 / .952 on the hierarchy, and .160 / .532 and .422 / .830 on the dense network.
+Reading their demands takes 2 to 3 s. They were not solved for ten minutes.
+
+| Dense and full, 1,000 routers | Median, worst of ten | CPU | Limit |
+|---|--:|--:|--:|
+| Link failure: routes, contexts and model | 39, 49 ms | 215 ms | 2 passes, 1.4 ms |
+| Assessing the plan in force | 83, 94 ms | 335 ms | 3 passes, 2 ms |
+| Repair, spare contexts and a second assessment | 229, 241 ms | 1,109 ms | 9 passes, 6 ms |
+| Surge, with a search of 125 ms | 345, 385 ms | 1,368 ms | 125 ms and 13 passes |
+| `plan --time-limit 10` | 9.2 s | 47 s | 74 CPU s available |
+
+The limit counts 1 ns for each of a pass's 5.7 million context visits, on 8 cores. A visit takes 6 to 13 ns, probably because it reads two or three
+arrays of several megabytes at random. No pass is incremental yet: a link event changes 60% to 90% of the targets, so only updates per router would help.
+In `plan`, the gradient is a third of the CPU time, pruning the conflict graph a sixth, and the local search a sixth.
+About three of eight cores are idle, at the barrier after every eight slices and in sequential steps. The thread pool's gain was not measured alone.
+
+With `--allow-overlap`, every slice of the first plan is a cut, and each visit a minimum cut. On the full hierarchy of a cluster run, 20 s gave .221 / .657,
+against .348 / .644 without the option. Half of the time now goes to a disjoint search.
