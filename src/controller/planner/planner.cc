@@ -125,6 +125,16 @@ std::vector<double> suggest_budgets(const PlanInput& input, std::vector<double> 
   return loads;
 }
 
+// With overlap, the search begins with cuts, which are slow to improve and cannot become patterns.
+Candidate solve_without_overlap(PlanningProblem problem, const SolveClock& clock,
+                                RouteCache& routes) {
+  problem.options.allow_overlap = false;
+  const RangesByContext start = compute_level_ranges(problem, solve_best_levels(problem).levels);
+  SlicePlan plan = solve_slices(problem, clock, routes, start, /*is_start_refined=*/false);
+  assign_spare_ranges(problem, plan.ranges);
+  return make_candidate(problem, std::move(plan.ranges), std::move(plan.budget_values));
+}
+
 Candidate find_best_candidate(const PlanningProblem& problem, const LevelPlan& level_plan,
                               const SolveClock& clock, RouteCache& routes) {
   const RangesByContext ranges = compute_level_ranges(problem, level_plan.levels);
@@ -143,6 +153,10 @@ Candidate find_best_candidate(const PlanningProblem& problem, const LevelPlan& l
     return make_candidate(problem, std::move(plan.ranges), std::move(plan.budget_values));
   };
   const bool has_pattern_start = problem.has_current_ranges && !infer_levels(problem);
+  if (problem.options.allow_overlap && !has_pattern_start) {
+    Candidate disjoint = solve_without_overlap(problem, clock.start_stage(0.5), routes);
+    if (is_better(disjoint, best)) best = std::move(disjoint);
+  }
   Candidate slices =
       solve_slice_candidate(has_pattern_start ? problem.current_ranges : ranges, has_pattern_start);
   // Small steps cannot undo the structure of a start that was made for other loads.
