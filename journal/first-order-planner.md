@@ -113,4 +113,6 @@ In `plan`, the gradient is a third of the CPU time, pruning the conflict graph a
 About three of eight cores are idle, at the barrier after every eight slices and in sequential steps. The thread pool's gain was not measured alone.
 
 With `--allow-overlap`, every slice of the first plan is a cut, and each visit a minimum cut. On the full hierarchy of a cluster run, 20 s gave .221 / .657,
-against .348 / .644 without the option. Half of the time now goes to a disjoint search.
+against .348 / .644 without the option. Half of the time now goes to a disjoint search, which gives .324 / .640.
+
+Where 0.6.0 converged within 1 to 3 s at 400 routers, the whole command now takes 4 to 7 s, because the slice search runs before the simplex solver, and again for the alternatives.
