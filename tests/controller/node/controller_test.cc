@@ -728,6 +728,29 @@ TEST_F(TwoShardControllerTest, FenceWaitsForEveryShardAndBlocksNoRepair) {
   EXPECT_TRUE(are_batches_refused(cluster_->get_epoch() - 1));
 }
 
+// The shard fails too shortly before the fence for the leader to notice.
+TEST_F(TwoShardControllerTest, FenceThatIsPlannedAsAShardFailsBlocksNoRepair) {
+  // The model is deterministic, so a first run gives the time of the fence.
+  cluster_->set_partitioned(kCoreNode, true);
+  cluster_->run_epochs(6);
+  const int64_t fence_us = find_version("fence").value().commit_us();
+  SetUp();
+  cluster_->set_partitioned(kCoreNode, true);
+  while (cluster_->get_time_us() < fence_us - kSecondUs) cluster_->run_step();
+  cluster_->set_shard_quorum(1, false);
+  cluster_->run_epochs(1);
+  cluster_->set_topology(make_config().topology);
+  const auto expect_answered_event = [&] {
+    EXPECT_EQ(cluster_->get_status().versions().rbegin()->link_event_count(), 1);
+  };
+  cluster_->run_epochs(1);
+  // A known issue: the fence's version waits for the shard, and all later versions wait for it.
+  EXPECT_NONFATAL_FAILURE(expect_answered_event(), "link_event_count");
+  cluster_->set_shard_quorum(1, true);
+  cluster_->run_epochs(1);
+  expect_answered_event();
+}
+
 TEST_F(TwoShardControllerTest, ReturningShardConfirmsOnlyTheCurrentVersionWithoutALeader) {
   cluster_->set_shard_quorum(0, false);
   request_drain(cluster_->get_etcd(), kCore, /*is_drained=*/true);
