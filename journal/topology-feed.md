@@ -86,3 +86,23 @@ Level 2 does not show whether a router has a level-1 area, so there only the [tr
 
 `tests/cluster/test_igp_feeds.py` compares reports with the kernels' routes on eight OSPF and seven IS-IS routers. The first version
 cut area 1 in two, and the history stayed incomplete, rightly: no feed can see the other part.
+
+## Complete histories with wrong paths
+
+A second comparison with the kernels' routes used shared LANs, asymmetric metrics, equal-cost paths, an overloaded border router, stub and not-so-stubby
+areas, default timers, a restarted daemon and a paused feed. These cases were complete but wrong:
+
+| Case | Cause | Result |
+|---|---|---|
+| A link returns while one end waits for `lsp-gen-interval` | `isisd` has no two-way check, so one direction was routed for up to 30 s before it was listed. | A gap, once a reachable router has advertised a link alone for `--convergence-seconds`. |
+| The designated router of a LAN fails, and one router remains there | `isisd` keeps advertising the pseudonode, so the failed router stayed reachable. | The same rule, as soon as another neighbor withdraws its link. |
+| An IS-IS metric of 0 | It became 1, and 8 of 55 paths were missing. | A gap. |
+| Two feeds of an area disagree (found by reading) | The collector took either. One may be cut off, have an old table, or be in a second area with that id. | A gap until one retracts. |
+
+Two other fixes of the first case were rejected. A default of 32 s for `--convergence-seconds` delays every report. Listing one-way links as up is wrong
+for routers that do make the check.
+
+Two feeds are compared per link, at the first and last instant that both cover with their time errors. Whole states would seldom be comparable, since a large
+network always has some link that is changing.
+
+The simulation's profile `several-feeds` has three feeds that learn of each change up to 0.5 s apart. In half of the seeds one has no fault, and no epoch may then have a gap.

@@ -91,8 +91,10 @@ AreaTracker::AreaTracker(Igp igp, const IgpTiming& timing, IgpRouterMap routers,
       configured_links_(feed.get_topology().links),
       feed_(feed) {}
 
-std::optional<std::vector<Link>> AreaTracker::examine_database(const AreaDatabase& database) {
-  if (is_current_ && feed_.is_observing() && !has_changed_content(previous_database_, database)) {
+std::optional<std::vector<Link>> AreaTracker::examine_database(int64_t now_us,
+                                                               const AreaDatabase& database) {
+  if (is_current_ && feed_.is_observing() && one_way_since_us_.empty() &&
+      !has_changed_content(previous_database_, database)) {
     return feed_.get_topology().links;
   }
   const Adjacencies adjacencies = find_adjacencies(database);
@@ -107,12 +109,31 @@ std::optional<std::vector<Link>> AreaTracker::examine_database(const AreaDatabas
   if (reason.empty()) reason = describe_virtual_link(database);
   if (reason.empty()) reason = describe_unnamed_transit(database, adjacencies);
   if (reason.empty()) reason = describe_unnamed_neighbor(database, adjacencies);
+  if (reason.empty()) reason = describe_zero_metric(adjacencies);
+  if (igp_ == Igp::kIsis) update_one_way_links(database, adjacencies);
+  if (reason.empty()) reason = describe_one_way_link(now_us);
   set_incomplete_reason(reason);
   return convert_links(database, adjacencies);
 }
 
+// isisd routes over such a link, unlike ospfd and ISO 10589. It may delay the other end's LSP by
+// its lsp-gen-interval. The LSP of a failed router stays until it expires, but no route reaches it.
+void AreaTracker::update_one_way_links(const AreaDatabase& database,
+                                       const Adjacencies& adjacencies) {
+  const auto previous = std::exchange(one_way_since_us_, {});
+  const auto hop_counts = compute_hop_counts(adjacencies, database.own_router_id);
+  for (const auto& [ends, cost] : find_advertised_adjacencies(database)) {
+    if (adjacencies.contains(ends) || !hop_counts.contains(ends.first) ||
+        !routers_.contains(ends.first) || !routers_.contains(ends.second)) {
+      continue;
+    }
+    const auto known = previous.find(ends);
+    one_way_since_us_[ends] = known != previous.end() ? known->second : previous_request_us_;
+  }
+}
+
 void AreaTracker::add_snapshot(int64_t request_us, int64_t now_us, AreaDatabase database) {
-  std::optional<std::vector<Link>> examined_links = examine_database(database);
+  std::optional<std::vector<Link>> examined_links = examine_database(now_us, database);
   if (!examined_links) return;  // The controllers keep the last state, or follow another feed.
   std::vector<Link>& links = *examined_links;
   std::vector<Link> changed_links;
@@ -233,6 +254,26 @@ std::string AreaTracker::describe_unnamed_neighbor(const AreaDatabase& database,
     return fmt::format("{} has no name but may be {}, which has no adjacency",
                        name_router(neighbor->second),
                        feed_.get_topology().router_names.at(link.target));
+  }
+  return {};
+}
+
+// A Link has a weight of at least 1, which gives other shortest paths.
+std::string AreaTracker::describe_zero_metric(const Adjacencies& adjacencies) const {
+  for (const auto& [ends, cost] : adjacencies) {
+    if (cost == 0 && routers_.contains(ends.first) && routers_.contains(ends.second)) {
+      return fmt::format("{} has a link with the metric 0, which is not supported",
+                         name_router(ends.first));
+    }
+  }
+  return {};
+}
+
+std::string AreaTracker::describe_one_way_link(int64_t now_us) const {
+  for (const auto& [ends, since_us] : one_way_since_us_) {
+    if (now_us - since_us <= timing_.convergence_us) continue;
+    return fmt::format("only {} has advertised its link to {} for over --convergence-seconds",
+                       name_router(ends.first), name_router(ends.second));
   }
   return {};
 }

@@ -57,17 +57,20 @@ class AreaTracker {
 
  private:
   // Returns the links, or nothing if the polled router has no adjacency.
-  std::optional<std::vector<Link>> examine_database(const AreaDatabase& database);
+  std::optional<std::vector<Link>> examine_database(int64_t now_us, const AreaDatabase& database);
+  void update_one_way_links(const AreaDatabase& database, const Adjacencies& adjacencies);
   std::vector<Link> convert_links(const AreaDatabase& database,
                                   const Adjacencies& adjacencies) const;
   std::string name_router(IgpId router) const;
-  // These four return why the adjacencies do not determine the routes of the deployment, or an
+  // These return why the adjacencies do not determine the routes of the deployment, or an
   // empty string.
   std::string describe_partition(IgpId own_router_id, const Adjacencies& adjacencies) const;
   std::string describe_virtual_link(const AreaDatabase& database) const;
   std::string describe_unnamed_transit(const AreaDatabase& database, Adjacencies adjacencies) const;
   std::string describe_unnamed_neighbor(const AreaDatabase& database,
                                         const Adjacencies& adjacencies) const;
+  std::string describe_zero_metric(const Adjacencies& adjacencies) const;
+  std::string describe_one_way_link(int64_t now_us) const;
   bool has_late_change(const AreaDatabase& database, int64_t window_us) const;
   void retract_unverified_time();
   void set_incomplete_reason(const std::string& reason);
@@ -80,6 +83,8 @@ class AreaTracker {
 
   AreaDatabase previous_database_;
   int64_t previous_request_us_ = 0;
+  // The links that only their source advertises, and since when that may have been so.
+  std::map<std::pair<IgpId, IgpId>, int64_t> one_way_since_us_;
   std::string incomplete_reason_;
   bool is_attached_ = false;
   bool is_current_ = false;  // The feed has the links of previous_database_ under routers_.

@@ -57,6 +57,33 @@ Adjacencies collect_advertised_links(const AreaDatabase& database, LsaLink::Type
   return costs;
 }
 
+Adjacencies collect_adjacencies(const AreaDatabase& database, bool needs_both_ends) {
+  Adjacencies adjacencies;
+  const Adjacencies direct_links = collect_advertised_links(database, LsaLink::Type::kRouter);
+  for (const auto& [ends, cost] : direct_links) {
+    if (ends.first != ends.second &&
+        (!needs_both_ends || direct_links.contains({ends.second, ends.first}))) {
+      adjacencies.emplace(ends, cost);
+    }
+  }
+  const Adjacencies transit_links =
+      collect_advertised_links(database, LsaLink::Type::kTransitNetwork);
+  for (const auto& [key, lsa] : database.lsas) {
+    if (!key.is_network) continue;
+    for (const LsaLink& source : lsa.links) {
+      const auto entry_link = transit_links.find({source.id, key.link_state_id});
+      if (entry_link == transit_links.end()) continue;
+      for (const LsaLink& target : lsa.links) {
+        if (target.id != source.id &&
+            (!needs_both_ends || transit_links.contains({target.id, key.link_state_id}))) {
+          set_least_cost(adjacencies, source.id, target.id, entry_link->second);
+        }
+      }
+    }
+  }
+  return adjacencies;
+}
+
 }  // namespace
 
 std::string_view get_igp_name(Igp igp) { return igp == Igp::kOspf ? "OSPF" : "IS-IS"; }
@@ -78,28 +105,11 @@ std::string format_router_id(Igp igp, IgpId id) {
 }
 
 Adjacencies find_adjacencies(const AreaDatabase& database) {
-  Adjacencies adjacencies;
-  const Adjacencies direct_links = collect_advertised_links(database, LsaLink::Type::kRouter);
-  for (const auto& [ends, cost] : direct_links) {
-    if (ends.first != ends.second && direct_links.contains({ends.second, ends.first})) {
-      adjacencies.emplace(ends, cost);
-    }
-  }
-  const Adjacencies transit_links =
-      collect_advertised_links(database, LsaLink::Type::kTransitNetwork);
-  for (const auto& [key, lsa] : database.lsas) {
-    if (!key.is_network) continue;
-    for (const LsaLink& source : lsa.links) {
-      const auto entry_link = transit_links.find({source.id, key.link_state_id});
-      if (entry_link == transit_links.end()) continue;
-      for (const LsaLink& target : lsa.links) {
-        if (target.id != source.id && transit_links.contains({target.id, key.link_state_id})) {
-          set_least_cost(adjacencies, source.id, target.id, entry_link->second);
-        }
-      }
-    }
-  }
-  return adjacencies;
+  return collect_adjacencies(database, /*needs_both_ends=*/true);
+}
+
+Adjacencies find_advertised_adjacencies(const AreaDatabase& database) {
+  return collect_adjacencies(database, /*needs_both_ends=*/false);
 }
 
 const Lsa* find_router_lsa(const AreaDatabase& database, IgpId router) {

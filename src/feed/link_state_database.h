@@ -68,6 +68,9 @@ using Adjacencies = std::map<std::pair<IgpId, IgpId>, uint32_t>;
 // Returns the adjacencies that both ends advertise. A transit network joins all of its routers.
 Adjacencies find_adjacencies(const AreaDatabase& database);
 
+// Returns the adjacencies that their source advertises, whether or not their target does.
+Adjacencies find_advertised_adjacencies(const AreaDatabase& database);
+
 // Returns nullptr if there is none.
 const Lsa* find_router_lsa(const AreaDatabase& database, IgpId router);
 

@@ -64,7 +64,9 @@ constexpr IgpTiming kIgpTiming{.poll_interval_us = kSecondUs / 2, .convergence_u
 // Router ids 0, 1 and 2 are a, b and c.
 class OspfTracking : public FeedFixture {
  protected:
-  OspfTracking() : FeedFixture(kIgpTiming.get_time_error_us()) {
+  explicit OspfTracking(Igp igp = Igp::kOspf)
+      : FeedFixture(kIgpTiming.get_time_error_us()),
+        tracker_(igp, kIgpTiming, {{0, 0}, {1, 1}, {2, 2}}, feed_) {
     for (const IgpId router : {0, 1, 2}) set_adjacency(router, (router + 1) % 3, true);
     poll_until(15);
   }
@@ -90,7 +92,7 @@ class OspfTracking : public FeedFixture {
     EXPECT_EQ(list_complete_epochs(), expected_epochs);
   }
 
-  AreaTracker tracker_{Igp::kOspf, kIgpTiming, {{0, 0}, {1, 1}, {2, 2}}, feed_};
+  AreaTracker tracker_;
   AreaDatabase database_;
   int64_t now_us_ = 5 * kSecondUs;
 };
@@ -218,6 +220,72 @@ TEST_F(OspfTracking, UnnamedRoutersMatterOnlyIfTheyJoinNamedOnes) {
   poll_until(25);
   set_adjacency(8, 1, true);
   expect_complete_epochs({1});
+}
+
+TEST_F(OspfTracking, ALinkThatOneEndAdvertisesLeavesNoGap) {
+  database_.lsas[{false, 1, 1}].links.erase({LsaLink::Type::kRouter, 2, 1});
+  expect_complete_epochs({1, 2, 3});
+}
+
+// A known issue: the snapshots are the same without the flap.
+TEST_F(OspfTracking, ALinkThatIsUpOnlyBetweenTwoPollsAmongOtherChangesLeavesNoGap) {
+  set_adjacency(1, 2, false);
+  poll_until(16);
+  set_adjacency(1, 2, true);
+  set_adjacency(1, 2, false);
+  set_adjacency(1, 7, true);
+  set_adjacency(2, 8, true);
+  EXPECT_NONFATAL_FAILURE(expect_complete_epochs({2, 3}), "list_complete_epochs");
+}
+
+class IsisTracking : public OspfTracking {
+ protected:
+  IsisTracking() : OspfTracking(Igp::kIsis) {}
+
+  std::set<LsaLink>& get_links(IgpId router) {
+    return database_.lsas[{false, router, router}].links;
+  }
+};
+
+TEST_F(IsisTracking, ALinkThatOneEndAdvertisesForLongLeavesAGap) {
+  get_links(1).erase({LsaLink::Type::kRouter, 2, 1});
+  poll_until(25);
+  set_adjacency(1, 2, false);
+  expect_complete_epochs({3});
+}
+
+TEST_F(IsisTracking, ARouterThatOnlyThePseudonodeListsForLongLeavesAGap) {
+  for (const IgpId router : {0, 1, 2}) {
+    set_adjacency(router, (router + 1) % 3, false);
+    if (router != 2) get_links(router).insert({LsaLink::Type::kTransitNetwork, 9, 1});
+    database_.lsas[{true, 9, 0}].links.insert({LsaLink::Type::kRouter, router});
+  }
+  poll_until(25);
+  get_links(2).insert({LsaLink::Type::kTransitNetwork, 9, 1});
+  expect_complete_epochs({3});
+}
+
+TEST_F(IsisTracking, ALinkThatOneEndAdvertisesBrieflyLeavesNoGap) {
+  for (const double seconds : {16, 26}) {
+    poll_until(seconds);
+    get_links(1).insert({LsaLink::Type::kRouter, 2, 1});
+    get_links(2).erase({LsaLink::Type::kRouter, 1, 1});
+    poll_until(seconds + 0.5);
+    set_adjacency(1, 2, seconds == 26);
+  }
+  expect_complete_epochs({1, 2, 3});
+}
+
+TEST_F(IsisTracking, TheLspOfAFailedRouterLeavesNoGap) {
+  for (const IgpId router : {0, 1}) get_links(router).erase({LsaLink::Type::kRouter, 2, 1});
+  expect_complete_epochs({1, 2, 3});
+}
+
+TEST_F(IsisTracking, AMetricOf0LeavesAGap) {
+  get_links(1).insert({LsaLink::Type::kRouter, 2, 0});
+  poll_until(25);
+  get_links(1).erase({LsaLink::Type::kRouter, 2, 0});
+  expect_complete_epochs({3});
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 #include <set>
+#include <span>
 #include <utility>
 
 #include "common/protocol/link_states.h"
@@ -120,6 +121,58 @@ std::optional<AreaTimeline> join_observations(const Timing& timing, Epoch epoch,
   }
 }
 
+// The links that are up at `begin_us`, without their area flags. Adds the ends of the links that
+// change until `end_us` to `changed_ends`.
+std::vector<Link> list_up_links(const Observation& observation, int64_t begin_us, int64_t end_us,
+                                std::set<std::pair<RouterId, RouterId>>& changed_ends) {
+  AreaTimeline timeline;
+  append_changes(observation, begin_us, end_us, timeline);
+  for (const AreaChange& change : std::span(timeline.changes).subspan(1)) {
+    for (const Link& link : change.links) changed_ends.emplace(link.source, link.target);
+  }
+  std::vector<Link> links = std::move(timeline.changes.front().links);
+  std::erase_if(links, [](const Link& link) { return !link.is_up; });
+  for (Link& link : links) link.areas.clear();
+  return links;
+}
+
+// A feed that sees no change of a link within its time error of some instant knows that link's
+// state at the instant. This compares the first and the last instant for which both feeds can.
+bool have_contradiction(const Observation& first, const Observation& second) {
+  const int64_t window_us = 2 * std::max(first.error_us, second.error_us);
+  const int64_t first_us = std::max(first.get_begin_us(), second.get_begin_us());
+  const int64_t last_us = std::min(first.end_us, second.end_us) - window_us;
+  if (last_us < first_us) return false;
+  for (const int64_t begin_us : {first_us, last_us}) {
+    std::set<std::pair<RouterId, RouterId>> changed_ends;
+    std::vector<Link> differences;
+    std::ranges::set_symmetric_difference(
+        list_up_links(first, begin_us, begin_us + window_us, changed_ends),
+        list_up_links(second, begin_us, begin_us + window_us, changed_ends),
+        std::back_inserter(differences));
+    for (const Link& link : differences) {
+      if (!changed_ends.contains({link.source, link.target})) return true;
+    }
+  }
+  return false;
+}
+
+// One of two such feeds is wrong, and nothing tells which until it retracts its history.
+bool have_contradicting_feeds(const AreaObjects& objects) {
+  std::vector<const Observation*> compared;
+  for (const Observation& observation : objects.observations) {
+    if (observation.is_earlier || objects.is_retracted(observation)) continue;
+    for (const Observation* other : compared) {
+      if (other->incarnation != observation.incarnation &&
+          have_contradiction(*other, observation)) {
+        return true;
+      }
+    }
+    compared.push_back(&observation);
+  }
+  return false;
+}
+
 // Every known state, in no time order.
 AreaTimeline make_incomplete_timeline(const AreaObjects& objects) {
   AreaTimeline timeline{.incomplete_reason = "the topology feed has saved no history"};
@@ -167,8 +220,13 @@ std::map<AreaId, AreaTimeline> read_area_timelines(const Timing& timing,
   }
   if (areas.empty()) areas[kBackboneArea];
   std::map<AreaId, AreaTimeline> timelines;
-  for (const auto& [area, objects] : areas) {
-    std::optional<AreaTimeline> timeline = join_observations(timing, snapshot.epoch, objects);
+  for (auto& [area, objects] : areas) {
+    std::optional<AreaTimeline> timeline;
+    if (have_contradicting_feeds(objects)) {
+      objects.error = "two topology feeds disagree about a link";
+    } else {
+      timeline = join_observations(timing, snapshot.epoch, objects);
+    }
     timelines[area] = timeline ? std::move(*timeline) : make_incomplete_timeline(objects);
   }
   return timelines;

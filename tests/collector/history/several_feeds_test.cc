@@ -91,5 +91,37 @@ TEST_F(SeveralFeedsTest, ARetractionConcernsOnlyItsOwnFeedAndArea) {
             "the topology feed found later that it may have missed a change in area 1");
 }
 
+// The feed may be cut off, have an outdated table of routers, or be in another area with this id.
+TEST_F(SeveralFeedsTest, FeedsThatDisagreeLeaveAGapUntilOneRetracts) {
+  for (const Topology& topology :
+       {make_symmetric_topology(4, {{1, 2}, {2, 3}}), make_symmetric_topology(4, {{1, 2}}),
+        make_symmetric_topology(4, {{1, 2, 5}, {2, 3, 1, false}})}) {
+    snapshot_.objects.clear();
+    EpochInputs inputs({}, snapshot_.epoch, topology);
+    inputs.history.set_begin_us(inputs.start_us - 5 * kSecondUs);
+    inputs.history.set_end_us(inputs.start_us + 65 * kSecondUs);
+    inputs.history.set_time_error_us(kSecondUs);
+    add_history(0, 1, -5, 65);
+    add_object(1, 2, inputs.history);
+    add_history(1, 3, -5, 65);
+    EXPECT_EQ(get_reason(), "two topology feeds disagree about a link in area 1");
+    add_retraction(1, 2);
+    expect_routes_until_the_failure();
+  }
+}
+
+TEST_F(SeveralFeedsTest, FeedsMayTimeAChangeDifferentlyByTheirTimeErrors) {
+  add_history(0, 1, -5, 65);
+  add_history(1, 2, -5, 65);
+  for (const int64_t begin_seconds : {-5, 38}) {
+    EpochInputs inputs({}, snapshot_.epoch, make_symmetric_topology(4, {{1, 2}, {2, 3}}));
+    inputs.history.set_begin_us(inputs.start_us + begin_seconds * kSecondUs);
+    inputs.history.set_end_us(inputs.start_us + 41'900'000);
+    inputs.history.set_time_error_us(kSecondUs);
+    add_object(1, 100 + begin_seconds, inputs.history);
+  }
+  expect_routes_until_the_failure();
+}
+
 }  // namespace
 }  // namespace flowstitch::collector
