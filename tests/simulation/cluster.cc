@@ -78,7 +78,7 @@ Cluster::Cluster(uint64_t seed, InjectedBug bug, Profile profile)
   for (const auto& [role, count] : {std::pair{Role::kRouter, get_router_count()},
                                     {Role::kController, kControllerCount},
                                     {Role::kCollector, storage.get_collector_count()},
-                                    {Role::kFeed, 1}}) {
+                                    {Role::kFeed, get_feed_count()}}) {
     for (NodeId id{role, 0}; id.index < count; ++id.index) {
       Host& host = network.hosts[id];
       host.id = id;

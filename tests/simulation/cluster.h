@@ -22,6 +22,7 @@ struct Cluster {
   // Starts the host's process from what its disk holds.
   void start_process(Host& host);
   RouterId get_router_count() const;
+  uint16_t get_feed_count() const { return profile == Profile::kSeveralFeeds ? 3 : 1; }
 
   InjectedBug bug;
   Profile profile;
@@ -37,6 +38,7 @@ struct Cluster {
   StorageChecker storage_checker;
   MemoryEtcd etcd;
   int etcd_outage_count = 0;
+  bool has_reliable_feed = false;    // The last feed has no fault.
   bool may_have_wrong_time = false;  // Two collectors of a shard may have voted for one.
 
   // By node index. An entry is valid while that node's process runs.

@@ -73,7 +73,9 @@ class Client {
     const auto poll_collector = [this] {
       try {
         poll_reports();
-        if (cluster_.pending_full_reads.contains(index_)) check_all_flows();
+        if (!cluster_.pending_full_reads.contains(index_)) return;
+        check_routing_histories();
+        check_all_flows();
       } catch (const UnavailableError&) {
         cluster_.checker.increment_counter("unavailable_answer");
       } catch (const CorruptDataError&) {
@@ -98,6 +100,22 @@ class Client {
       cluster_.checker.check_report(*report);
       cluster_.chain_checker.check_report(report->get_summary());
       cluster_.latest_summaries[epoch] = report->get_summary();
+    }
+  }
+
+  // After the faults, the reliable feed has saved each of their epochs. It starts within the first.
+  void check_routing_histories() {
+    const Epoch end = kFirstSimulatedEpoch + kFaultEpochCount;
+    if (!cluster_.has_reliable_feed ||
+        cluster_.timing.get_epoch(cluster_.scheduler.get_time_us()) < end + 2) {
+      return;
+    }
+    for (const auto& snapshot : store_.read_retained(kFirstSimulatedEpoch + 1, end - 1)) {
+      cluster_.checker.increment_counter("checked_history");
+      const std::string reason = histories_.build_history(*snapshot)->incomplete_reason;
+      if (reason.empty()) continue;
+      cluster_.checker.add_violation(Property::kRedundantFeeds,
+                                     fmt::format("in epoch {}, {}", snapshot->epoch, reason));
     }
   }
 

@@ -27,12 +27,29 @@ FaultInjector::FaultInjector(Cluster& cluster, int64_t period_us)
     for (const auto& [id, host] : cluster_.network.hosts) backups_[id] = host.disk;
   });
   if (cluster_.profile == Profile::kShardOutage) schedule_shard_outage(period_us);
+  if (cluster_.profile == Profile::kSeveralFeeds) schedule_feed_faults(period_us);
   if (cluster_.profile == Profile::kClockSteps) schedule_lasting_step(period_us);
   if (cluster_.profile != Profile::kLongOutage) return;
   const int64_t start_us = cluster_.timing.epoch_us / 2;
   scheduler_.schedule_event(start_us, [this, duration_us = period_us - start_us] {
     scheduler_.schedule_event(duration_us, partition_host(draw_host(Role::kRouter)));
   });
+}
+
+void FaultInjector::schedule_feed_faults(int64_t period_us) {
+  cluster_.has_reliable_feed = scheduler_.draw_boolean(0.5);
+  constexpr std::array kFaults{&FaultInjector::stop_process, &FaultInjector::crash_host,
+                               &FaultInjector::pause_process, &FaultInjector::partition_host};
+  for (int index = 0; index < 12; ++index) {
+    const int64_t start_us = scheduler_.draw_integer(0, period_us - 1);
+    const int64_t duration_us =
+        scheduler_.draw_integer(1, std::min(period_us / 3, period_us - start_us));
+    const auto start = kFaults[scheduler_.draw_index(kFaults.size())];
+    scheduler_.schedule_event(start_us, [this, start, duration_us, is_link = index % 4 == 0] {
+      scheduler_.schedule_event(duration_us,
+                                is_link ? change_link() : (this->*start)(draw_host(Role::kFeed)));
+    });
+  }
 }
 
 // The shard returns while no controller runs, and a router then asks for the current version.
@@ -127,6 +144,9 @@ Host& FaultInjector::draw_host(std::optional<Role> role) {
         id.role == kCollector ? cluster_.storage.get_collector_count() : kControllerCount;
     id.index =
         scheduler_.draw_index(id.role == kRouter ? cluster_.get_router_count() : server_count);
+  } else if (cluster_.get_feed_count() > 1) {
+    id.index =
+        scheduler_.draw_index(cluster_.get_feed_count() - (cluster_.has_reliable_feed ? 1 : 0));
   }
   for (uint16_t index = 0; id.role == kController && index < kControllerCount; ++index) {
     const bool is_running = cluster_.network.hosts.at({kController, index}).process != nullptr;

@@ -9,13 +9,15 @@ int main(int argument_count, char** arguments) {
                                                 {"long-outage", Profile::kLongOutage},
                                                 {"router-stops", Profile::kRouterStops},
                                                 {"shard-outage", Profile::kShardOutage},
+                                                {"several-feeds", Profile::kSeveralFeeds},
                                                 {"storage", Profile::kStorage},
                                                 {"clock-steps", Profile::kClockSteps}};
   const auto profile = profiles.find(argument_count == 4 ? arguments[3] : "basic");
   if (argument_count < 3 || argument_count > 4 || profile == profiles.end()) {
     fmt::print(stderr,
                "usage: simulate FIRST_SEED SEED_COUNT "
-               "[basic|pipeline|long-outage|router-stops|storage|clock-steps]\n");
+               "[basic|pipeline|long-outage|router-stops|shard-outage|several-feeds|storage|clock-"
+               "steps]\n");
     return 2;
   }
   const uint64_t first_seed = std::stoull(arguments[1]);

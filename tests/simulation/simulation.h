@@ -22,8 +22,9 @@ enum class Property {
   kCurrentFlows,     // In this and the next two, cached data gives the answer of a new computation.
   kCurrentCoverage,
   kCurrentBills,
-  kMonotonicTime,  // A node's time never goes back.
-  kAgreedTime,     // It is far from true time only if two collectors have proposed that.
+  kMonotonicTime,   // A node's time never goes back.
+  kAgreedTime,      // It is far from true time only if two collectors have proposed that.
+  kRedundantFeeds,  // While one feed has no fault, the routing history has no gap.
 };
 
 // Defects that a test injects around the production code, to show that each checker can fail.
@@ -47,17 +48,20 @@ enum class InjectedBug {
   kConstantDigests,      // An epoch's digest does not change when it gains an object.
   kSystemClockTime,      // Controllers use their system clocks.
   kTrustedBootClock,     // A starting node admits its system clock without votes.
+  kStaleFeeds,           // Feeds report no change after their start.
+  kSharedRetractions,    // A restarted feed retracts the histories of all feeds.
 };
 
 enum class Profile {
-  kBasic,        // One shard that deletes nothing.
-  kPipeline,     // Adds the pipeline to kBasic, with cached merges, coverage and billing.
-  kLongOutage,   // Like kBasic with three routers, of which one is cut off until it is fenced.
-  kRouterStops,  // Adds to kBasic: routers stop in order, and may lose what they have spooled.
-  kShardOutage,  // Like kBasic with two shards, of which one loses its quorum while routes change.
-  kStorage,      // Adds to kBasic: several shards, an added shard, retention limits and orderly
-                 // restarts.
-  kClockSteps,   // Adds to kStorage: steps of up to 20 days on any set of nodes.
+  kBasic,         // One shard that deletes nothing.
+  kPipeline,      // Adds the pipeline to kBasic, with cached merges, coverage and billing.
+  kLongOutage,    // Like kBasic with three routers, of which one is cut off until it is fenced.
+  kRouterStops,   // Adds to kBasic: routers stop in order, and may lose what they have spooled.
+  kShardOutage,   // Like kBasic with two shards, of which one loses its quorum while routes change.
+  kSeveralFeeds,  // Like kBasic with three feeds, more faults of them, and more link changes.
+  kStorage,       // Adds to kBasic: several shards, an added shard, retention limits and orderly
+                  // restarts.
+  kClockSteps,    // Adds to kStorage: steps of up to 20 days on any set of nodes.
 };
 
 struct SimulationResult {

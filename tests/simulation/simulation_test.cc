@@ -11,6 +11,7 @@ namespace {
 constexpr uint64_t kSeedCount = 150;
 constexpr uint64_t kLongOutageSeedCount = 40;
 constexpr uint64_t kShardOutageSeedCount = 20;
+constexpr uint64_t kSeveralFeedsSeedCount = 30;
 constexpr uint64_t kStorageSeedCount = 20;
 constexpr uint64_t kPipelineSeedCount = 8;
 constexpr uint64_t kSeedsPerThread = 20;
@@ -73,6 +74,13 @@ TEST_F(SimulationTest, KeepsEveryPromiseWhileAShardHasNoQuorum) {
   run_seeds(kShardOutageSeedCount, Profile::kShardOutage, {"version_topology", "confirmation"});
   EXPECT_TRUE(
       is_detected(InjectedBug::kLoneShards, Property::kExplicitGaps, Profile::kShardOutage));
+}
+
+TEST_F(SimulationTest, KeepsEveryPromiseWithSeveralFeeds) {
+  constexpr Profile kProfile = Profile::kSeveralFeeds;
+  run_seeds(kSeveralFeedsSeedCount, kProfile, {"version_topology", "checked_history"});
+  EXPECT_TRUE(is_detected(InjectedBug::kStaleFeeds, Property::kCoverageHeld, kProfile));
+  EXPECT_TRUE(is_detected(InjectedBug::kSharedRetractions, Property::kRedundantFeeds, kProfile));
 }
 
 TEST_F(SimulationTest, KeepsSavedDataAndRecoversFromClockSteps) {

@@ -86,9 +86,9 @@ class Traffic {
   void change_link(Link link);
 
   const std::vector<Demand>& get_demands() const { return demands_; }
-  // Each router adopts a link change after a random delay of at most this.
   // Whether many flows take detours or re-enter the network.
   bool has_policy_routes() const { return policy_share_ > 0; }
+  // Each router adopts a link change after a random delay of at most this.
   int64_t get_max_convergence_us() const { return max_convergence_us_; }
   size_t get_flows_per_epoch() const { return flows_per_epoch_; }
   const std::vector<TrueFlow>& get_flows() const { return flows_; }
