@@ -109,6 +109,7 @@ std::optional<std::vector<Link>> AreaTracker::examine_database(int64_t now_us,
   if (reason.empty()) reason = describe_virtual_link(database);
   if (reason.empty()) reason = describe_unnamed_transit(database, adjacencies);
   if (reason.empty()) reason = describe_unnamed_neighbor(database, adjacencies);
+  if (reason.empty()) reason = describe_unequal_borders(database, adjacencies);
   if (reason.empty()) reason = describe_zero_metric(adjacencies);
   if (igp_ == Igp::kIsis) update_one_way_links(database, adjacencies);
   if (reason.empty()) reason = describe_one_way_link(now_us);
@@ -254,6 +255,26 @@ std::string AreaTracker::describe_unnamed_neighbor(const AreaDatabase& database,
     return fmt::format("{} has no name but may be {}, which has no adjacency",
                        name_router(neighbor->second),
                        feed_.get_topology().router_names.at(link.target));
+  }
+  return {};
+}
+
+// Routes assume that a border router advertises its distance, or the same default cost as the
+// others. With `max-metric`, ospfd gives its links the greatest cost, and its summaries a greater
+// one.
+std::string AreaTracker::describe_unequal_borders(const AreaDatabase& database,
+                                                  const Adjacencies& adjacencies) const {
+  if (database.has_unequal_default_costs) return "its border routers have different default costs";
+  if (igp_ != Igp::kOspf || feed_.get_area() == kBackboneArea || count_borders(database) < 2)
+    return {};
+  const auto has_lower_cost = [](const LsaLink& link) {
+    return link.type != LsaLink::Type::kStubNetwork && link.cost < UINT16_MAX;
+  };
+  for (const auto& [key, lsa] : database.lsas) {
+    if (lsa.is_border && std::ranges::none_of(lsa.links, has_lower_cost) &&
+        !list_neighbors(adjacencies, key.link_state_id).empty()) {
+      return name_router(key.link_state_id) + " is a border router with max-metric";
+    }
   }
   return {};
 }

@@ -69,6 +69,8 @@ class AreaTracker {
   std::string describe_unnamed_transit(const AreaDatabase& database, Adjacencies adjacencies) const;
   std::string describe_unnamed_neighbor(const AreaDatabase& database,
                                         const Adjacencies& adjacencies) const;
+  std::string describe_unequal_borders(const AreaDatabase& database,
+                                       const Adjacencies& adjacencies) const;
   std::string describe_zero_metric(const Adjacencies& adjacencies) const;
   std::string describe_one_way_link(int64_t now_us) const;
   bool has_late_change(const AreaDatabase& database, int64_t window_us) const;

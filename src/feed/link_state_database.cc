@@ -112,6 +112,11 @@ Adjacencies find_advertised_adjacencies(const AreaDatabase& database) {
   return collect_adjacencies(database, /*needs_both_ends=*/false);
 }
 
+int64_t count_borders(const AreaDatabase& database) {
+  return std::ranges::count_if(database.lsas,
+                               [](const auto& entry) { return entry.second.is_border; });
+}
+
 const Lsa* find_router_lsa(const AreaDatabase& database, IgpId router) {
   const auto lsa = database.lsas.find({false, router, router});
   return lsa != database.lsas.end() ? &lsa->second : nullptr;
@@ -120,6 +125,7 @@ const Lsa* find_router_lsa(const AreaDatabase& database, IgpId router) {
 bool has_changed_content(const AreaDatabase& earlier, const AreaDatabase& later) {
   return earlier.own_router_id != later.own_router_id ||
          earlier.has_default_route_only != later.has_default_route_only ||
+         earlier.has_unequal_default_costs != later.has_unequal_default_costs ||
          !std::ranges::equal(earlier.lsas, later.lsas, [](const auto& first, const auto& second) {
            return first.first == second.first && count_changes(first.second, second.second) == 0;
          });

@@ -57,7 +57,8 @@ struct Lsa {
 struct AreaDatabase {
   IgpId own_router_id = 0;
   std::map<LsaKey, Lsa> lsas;
-  bool has_default_route_only = false;  // See LinkArea.
+  bool has_default_route_only = false;     // See LinkArea.
+  bool has_unequal_default_costs = false;  // Among the border routers of such an area.
 };
 
 using LinkStateDatabase = std::map<AreaId, AreaDatabase>;
@@ -70,6 +71,8 @@ Adjacencies find_adjacencies(const AreaDatabase& database);
 
 // Returns the adjacencies that their source advertises, whether or not their target does.
 Adjacencies find_advertised_adjacencies(const AreaDatabase& database);
+
+int64_t count_borders(const AreaDatabase& database);
 
 // Returns nullptr if there is none.
 const Lsa* find_router_lsa(const AreaDatabase& database, IgpId router);

@@ -63,9 +63,13 @@ std::set<LsaLink> parse_attached_routers(const json& lsa) {
   return links;
 }
 
+int64_t get_age_seconds(const json& lsa) {
+  return get_json_integer(lsa, "lsaAge", 0, UINT16_MAX) & ~kDoNotAgeBit;
+}
+
 Lsa parse_lsa(const json& object, bool is_network) {
   Lsa lsa{parse_sequence_number(get_json_string(object, "lsaSeqNumber"))};
-  const int64_t age_seconds = get_json_integer(object, "lsaAge", 0, UINT16_MAX) & ~kDoNotAgeBit;
+  const int64_t age_seconds = get_age_seconds(object);
   if (age_seconds < kMaxAgeSeconds) {
     lsa.age_seconds = age_seconds;
     lsa.links = is_network ? parse_attached_routers(object) : parse_router_links(object);
@@ -132,6 +136,22 @@ std::string make_fingerprint(const json& status) {
   return values.dump();
 }
 
+// The metrics of the default routes that the border routers advertise into area `id`.
+std::set<int64_t> fetch_default_costs(const CommandRunner& run_command, AreaId id) {
+  const json reply = parse_json_input(run_command("show ip ospf database summary 0.0.0.0 json"));
+  const json& link_states = get_json_member(reply, "summaryLinkStates");
+  std::set<int64_t> costs;
+  for (const auto& [name, objects] : get_json_member(link_states, "areas").items()) {
+    if (parse_area(name) != id) continue;
+    for (const json& object : objects) {
+      if (get_age_seconds(object) < kMaxAgeSeconds) {
+        costs.insert(get_json_integer(object, "tos0Metric", 0, UINT32_MAX));
+      }
+    }
+  }
+  return costs;
+}
+
 class OspfReader : public FrrReader {
  public:
   LinkStateDatabase read_database(const CommandRunner& run_command) override {
@@ -148,6 +168,8 @@ class OspfReader : public FrrReader {
     for (auto& [id, area] : database_) {
       area.own_router_id = get_id(status, "routerId");
       area.has_default_route_only = id != kBackboneArea && has_default_route_only(status, id);
+      area.has_unequal_default_costs = area.has_default_route_only && count_borders(area) > 1 &&
+                                       fetch_default_costs(run_command, id).size() > 1;
     }
     return database_;
   }
@@ -159,9 +181,7 @@ class OspfReader : public FrrReader {
   bool has_default_route_only(const json& status, AreaId id) const {
     const json::json_pointer key("/areas/" + format_router_id(Igp::kOspf, id) +
                                  "/lsaSummaryNumber");
-    const auto border_count = std::ranges::count_if(
-        database_.at(id).lsas, [](const auto& entry) { return entry.second.is_border; });
-    return status.contains(key) && status[key] <= border_count;
+    return status.contains(key) && status[key] <= count_borders(database_.at(id));
   }
 
   void fetch_changed_lsas(const CommandRunner& run_command) {

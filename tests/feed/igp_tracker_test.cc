@@ -81,5 +81,17 @@ TEST_F(IgpTrackerTest, AVirtualLinkLeavesTheBackboneUnobserved) {
   EXPECT_FALSE(histories_.contains(0));
 }
 
+TEST_F(IgpTrackerTest, MaxMetricOnOneOfSeveralBorderRoutersLeavesTheirAreaUnobserved) {
+  database_[0].lsas[{false, 0, 0}].links = {{LsaLink::Type::kRouter, 1, UINT16_MAX}};
+  database_[7].lsas[{false, 0, 0}].links = {{LsaLink::Type::kRouter, 2, UINT16_MAX},
+                                            {LsaLink::Type::kStubNetwork, 9, 1}};
+  poll_until(10);
+  EXPECT_FALSE(updates_[7].is_unobserved());
+  database_[0].lsas[{false, 1, 1}].is_border = database_[7].lsas[{false, 2, 2}].is_border = true;
+  poll_until(20);
+  EXPECT_TRUE(updates_[7].is_unobserved());
+  EXPECT_FALSE(updates_[0].is_unobserved());
+}
+
 }  // namespace
 }  // namespace flowstitch::feed
