@@ -95,9 +95,9 @@ areas, default timers, a restarted daemon and a paused feed. These cases were co
 | Case | Cause | Result |
 |---|---|---|
 | A link returns while one end waits for `lsp-gen-interval` | `isisd` has no two-way check, so one direction was routed for up to 30 s before it was listed. | A gap, once a reachable router has advertised a link alone for `--convergence-seconds`. |
-| The designated router of a LAN fails, and one router remains there | `isisd` keeps advertising the pseudonode, so the failed router stayed reachable. | The same rule, as soon as another neighbor withdraws its link. |
+| The designated router of a LAN fails, and one router remains there | `isisd` keeps advertising the pseudonode, so the failed router stayed reachable. | The same rule, as soon as another neighbor withdraws its link. The rest is [bug 1040](bugs/1040-failed-designated-router.md). |
 | An IS-IS metric of 0 | It became 1, and 8 of 55 paths were missing. | A gap. |
-| `max-metric` on an OSPF border router, or unequal `default-cost` | The model has no summary metrics, so 6 of 23 listed paths took the wrong exit. | A gap. Modelling them needs a cost per border router in the history's format. |
+| `max-metric` on an OSPF border router, or unequal `default-cost` | The model has no summary metrics, so 6 listed paths took the wrong exit. | A gap. Modelling them needs a cost per border router in the history's format. |
 | `no-summary` on one of two border routers | All traffic follows the other's specific routes. | Unchanged: it is a filter, which only the traffic reveals. |
 | Two feeds of an area disagree (found by reading) | The collector took either. One may be cut off, have an old table, or be in a second area with that id. | A gap until one retracts. |
 

@@ -24,3 +24,6 @@ The first draft added the rates of all manifests that have a chain. But one host
 stays for that, and for manifests without a chain. Port counters still take one host's reading where two overlap, which is never too high.
 
 `TotalsTest.RateAddsTwoHostsThatShareThePacketsOfAnEpoch` was the expected failure, and `RateHasTheMeanOfTwoRecordingsOfOneHost` covers the other case.
+
+**Still open:** A spare host with a copy of the data directory continues the same chain, so its rate is the mean (`TotalsTest.RateHasTheMeanOfTwoHostsWithOneChain`, expected to fail).
+Conversely, one host that is wiped between two recordings of an epoch has two chains, and its rates are added. Both were found by reading.

@@ -16,3 +16,4 @@ ends of the link that changed. So the history has a gap if two routers that each
 
 **Not covered:** A link that is down in both snapshots, or a cost that one end changes and restores, among other changes of those routers.
 If much traffic took such a route, the [comparison with the counters](../unlisted-traffic.md) shows it.
+`OspfTracking.ALinkThatIsUpOnlyBetweenTwoPollsAmongOtherChangesLeavesNoGap` expects that failure.

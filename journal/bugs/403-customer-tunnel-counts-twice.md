@@ -39,7 +39,7 @@ The router's own uploads and sessions are now unproven too, where a router recor
 The tests are the cases `program_*` of `test_live_forwarding.py`, which failed before, `LiveTunnel.ReportsOnlyTheConnectionOfATcpClientAndUntilAnEpochAfterItsEnd`, `LiveTunnel.ReportsATunnelOnWhichAProgramOnlySends`
 and `EndpointDirectoryTest.KeepsEveryTunnelSocketButOnlyTheLatestConnections`.
 
-**Limits:** A socket that closes before the check, which runs once per second, is missed. So may be a TCP client beyond the first 1,024 connections in the kernel's table. Without the check, the requests of a
+**Limits:** A socket that closes before the check, which runs once per second, is missed (`LiveTunnel.MissesATunnelWhoseSocketClosesBeforeTheCheck`, expected to fail). So may be a TCP client beyond the first 1,024 connections in the kernel's table. Without the check, the requests of a
 resolver on the router would use up the sockets within seconds.
 
 **A limit without a fix:** A reviewer (a model) suspected that a forged router address in an outer packet hides inner fragments. Reading confirms it: the later fragments then count as recorded already.

@@ -19,6 +19,7 @@ The cases `scrubber_*` of `test_live_forwarding.py` assert exact totals. All thr
 `SampledMergeTest.CountsAPacketOnceThatIsTranslatedBeforeOrAfterAScrubber` replaces two expected failures, whose records such a router no longer writes.
 
 **Limits:** A scrubber that is mapped to `external` counts as before. So does a packet that is translated toward a scrubber while that router's records are absent, because it returns without a previous router.
+`SampledMergeTest.CountsAPacketAgainAfterAScrubberWithoutItsTranslationRecord` expects that failure.
 
 **Why the map must say it:** No router can tell a scrubber's interface from a customer's. Each sees one packet leave with one key and one enter with another, exactly as for two packets. The saved records are the same in both cases, so no rule of merge can separate them.
 

@@ -281,6 +281,20 @@ TEST_F(IsisTracking, TheLspOfAFailedRouterLeavesNoGap) {
   expect_complete_epochs({1, 2, 3});
 }
 
+// A known issue: router 2 was the designated router of networks 8 and 9, and has failed. Router 0
+// has taken over and purged 8. isisd on router 1, which is alone on 9, still advertises that.
+TEST_F(IsisTracking, AFailedDesignatedRouterKeepsTheLinkToItsOnlyNeighbor) {
+  for (const IgpId router : {0, 1}) set_adjacency(router, 2, false);
+  get_links(2).insert({LsaLink::Type::kTransitNetwork, 8, 1});
+  for (const IgpId router : {1, 2}) {
+    get_links(router).insert({LsaLink::Type::kTransitNetwork, 9, 1});
+    database_.lsas[{true, 9, 2}].links.insert({LsaLink::Type::kRouter, router});
+  }
+  poll_until(45);
+  const bool is_listed = feed_.is_observing() && feed_.get_topology().find_link(1, 2)->is_up;
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(is_listed), "is_listed");
+}
+
 TEST_F(IsisTracking, AMetricOf0LeavesAGap) {
   get_links(1).insert({LsaLink::Type::kRouter, 2, 0});
   poll_until(25);

@@ -280,6 +280,15 @@ TEST_F(TotalsTest, RateHasTheMeanOfTwoRecordingsOfOneHost) {
   EXPECT_EQ(read_columns({"outbound_bytes", "billable_bps"}), "6000,400\n");
 }
 
+// A known issue: a host with a copy of another's data directory continues its chain.
+TEST_F(TotalsTest, RateHasTheMeanOfTwoHostsWithOneChain) {
+  add_flows(0, 1500);
+  add_flows(0, 1500);
+  add_manifest(0, 1, 1);
+  for (const uint64_t incarnation : {0, 2}) add_manifest(0, 0, 1, incarnation, /*chain_id=*/7);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(read_columns({"billable_bps"}), "800\n"), "400");
+}
+
 TEST_F(TotalsTest, ASecondRecordingLowersOnlyTheRateOfTheBytesOfItsRouter) {
   register_table("customer,prefix,from\nb,11.0.0.0/8,2027-01-01\n");
   add_flow(0, 0, "10.0.0.1", "1.1.1.1", 3000, /*router=*/0);

@@ -337,6 +337,16 @@ TEST(SampledMergeTest, CountsAPacketOnceWhoseTtlARouterRaisesBetweenTwoOwners) {
   }
 }
 
+// A known issue: router 1 translates the packet toward a scrubber, which returns it to router 2.
+TEST(SampledMergeTest, CountsAPacketAgainAfterAScrubberWithoutItsTranslationRecord) {
+  FlowKey translated_key = kUdpKey;
+  translated_key.src_port = 5000;
+  const size_t row_count = merge_passes({{0, 64, 0, {kNoRouter, 0, 1}},
+                                         {0, 62, 0, {kNoRouter, 2, kNoRouter}, translated_key}})
+                               .size();
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(row_count, 1), "row_count");
+}
+
 // Router 1 translates the packet on its way from the scrubber, or on its way there.
 TEST(SampledMergeTest, CountsAPacketOnceThatIsTranslatedBeforeOrAfterAScrubber) {
   FlowKey translated_key = kUdpKey;

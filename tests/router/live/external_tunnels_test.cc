@@ -1,4 +1,5 @@
 // What the live source reports for a VXLAN tunnel that is mapped to `external`.
+#include <gtest/gtest-spi.h>
 #include <netinet/in.h>
 #include <sys/socket.h>
 
@@ -253,6 +254,20 @@ TEST_P(LiveTunnel, ReportsATunnelOnWhichAProgramOnlySends) {
   server = FileDescriptor(-1);
   for (const Epoch epoch : {2, 3}) source_->take_uncertain_discards(epoch);
   EXPECT_TRUE(source_->get_translated_prefixes()->is_empty());
+}
+
+// A known issue: the socket looks like that of a single request.
+TEST_P(LiveTunnel, MissesATunnelWhoseSocketClosesBeforeTheCheck) {
+  use_ipv4();
+  open_source();
+  const sockaddr_in peer{AF_INET, htons(2000), {htonl(0xC0000202)}};  // 192.0.2.2
+  ASSERT_EQ(sendto(open_server_socket(SOCK_DGRAM, 1194).get(), "a", 1, 0,
+                   reinterpret_cast<const sockaddr*>(&peer), sizeof(peer)),
+            1);
+  read_records();
+  FlowKey key = make_key("192.0.2.1", "192.0.2.2");
+  key.src_port = 1194;
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_outer_key(key)), "is_outer_key");
 }
 
 TEST_P(LiveTunnel, ListsListeningTcpPortsForTheTunnelsThatProgramsHandle) {
