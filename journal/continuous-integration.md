@@ -40,3 +40,25 @@ We ran the whole pytest suite repeatedly, each copy in its own namespaces and on
 
 `test_states_what_the_worst_path_costs_and_what_overlap_recovers` failed once, beside a build. Its limit of 2 s of wall time ended the solve with overlap early. The solves
 converge in about 4 s, so the limit is now 60 s. The assertions are unchanged.
+
+## Using 32 cores
+
+A clean `.ci/run` of release 0.6.0 took 26 minutes on 32 cores. Its 491 pytest cases ran in two processes and mostly waited.
+
+| Change | Before | After | Condition |
+|---|--:|--:|---|
+| pytest-xdist, each worker in a network namespace | About 2,000 s, summed over the modules | 132 s | 24 workers, beside other builds |
+| One process per module, tried first | | 312 s | `test_scenarios` alone took that long. xdist divides a module unless its tests share a fixture. |
+| protoc in targets of its own | 130 s | 82 to 93 s | A clean build. Each module's protoc step had waited for the libraries below it, so the build ran as a chain. |
+| ccache, with relative paths | 130 s | 13 s | A second checkout |
+| Each simulation test is a process, and divides its seeds among threads | 79 s | 11 s | The longest one; under the sanitizers it had taken 388 s. |
+| Four shards per unit test program | 157 s | 83 s | All of CTest, on a loaded machine |
+
+The fixture `cluster` is now per module, so that a test's result does not depend on which modules its worker ran before. The suite passed at a load average of 300.
+
+Load exposed two tests that assumed an order which the product does not promise:
+
+| Test | Cause | Fix |
+|---|---|---|
+| `CancellingARequestCancelsItsHandler` hung. | A client races its collectors, and gives the first a head start of 20 ms. The second won, so the awaited handler never ran. | Both servers have the handler. A test of aborted streams had the same assumption. |
+| `test_shard_addition` compared unequal answers. | Unordered groups came in another order, which moves a JSON comma to another line. | It compares the rows without that comma. |

@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <gtest/gtest.h>
 
+#include <atomic>
 #include <filesystem>
 #include <future>
 #include <thread>
@@ -133,13 +134,15 @@ TEST_F(ServerTest, ReusesAConnectionUntilItsServerStopsOrIsRevoked) {
 TEST_F(ServerTest, CancellingARequestCancelsItsHandler) {
   std::stop_source cancellation;
   std::promise<bool> was_cancelled;
-  const Address address = start_server([&](const ApiRequest& request) {
-    cancellation.request_stop();
+  // On a busy machine, either server may get the request. A repetition would succeed.
+  const auto cancel_first_request = [&](const ApiRequest& request) {
+    if (!cancellation.request_stop()) return ApiResponse{};
     was_cancelled.set_value(!sleep_unless_stopped(request.cancellation, std::chrono::seconds(30)));
     return ApiResponse{};
-  });
+  };
   request_.cancellation = cancellation.get_token();
-  EXPECT_THROW(fetch_from({address, start_echo_server()}), UnavailableError);
+  ASSERT_THROW(fetch_from({start_server(cancel_first_request), start_server(cancel_first_request)}),
+               UnavailableError);
   EXPECT_TRUE(was_cancelled.get_future().get());
   servers_.clear();
 }
@@ -231,15 +234,19 @@ TEST_F(ServerTest, FailsOverIfACollectorStopsAnsweringDuringARequest) {
 }
 
 TEST_F(ServerTest, ReportsAnAbortedStreamInsteadOfAShortOrRepeatedResult) {
-  const Address address = start_server([](const ApiRequest& request) {
-    return ApiResponse{.write_body = [request](const ByteSink& sink) {
+  std::atomic<bool> aborts_next_stream = false;
+  const auto write_stream = [&](const ApiRequest&) {
+    return ApiResponse{.write_body = [&](const ByteSink& sink) {
       for (const char* chunk : {"first", "", "second"}) sink(chunk);
-      if (request.body == "abort") throw Error("aborted");
+      if (aborts_next_stream.exchange(false)) throw Error("aborted");
     }};
-  });
+  };
+  const Address address = start_server(write_stream);
   EXPECT_EQ(fetch_from({address}), "firstsecond");
-  request_.body = "abort";
-  EXPECT_THROW(fetch_from({address, start_echo_server()}), UnavailableError);
+  // Either server may get the request, and a repetition on the other would succeed.
+  aborts_next_stream = true;
+  EXPECT_THROW(fetch_from({address, start_server(write_stream)}), UnavailableError);
+  servers_.clear();
 }
 
 TEST_F(ServerTest, FailsOverPastACollectorThatLacksTheToken) {
