@@ -57,6 +57,10 @@ Three runs of real processes on six workers, with one flow in two, had faults be
 The last used to count as late. Dropping the deadline during an outage would also excuse a report that never comes, and a brief outage would excuse any delay.
 The deadline is now the outage's end, plus its length for the spools, plus 30 s. Epochs that end after the outage get no allowance.
 
+A review found that this passed two delays which release 0.6.0's oracle caught. An outage of one shard excused all shards, although in a run
+with one of two shards down for 38 s the other reported after 1.2 s. And an outage of 1 s that began 28 s after the epoch restarted the 30 s.
+The deadline is now the earliest of any shard, and an outage only suspends it and adds its length.
+
 `test_testbed_hosts.py` shows the budget and the gap of a faulty router, by collecting a run against a changed scenario.
 
 ## What the polling costs

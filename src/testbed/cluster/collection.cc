@@ -83,7 +83,10 @@ OracleOptions make_oracle_options(const Scenario& scenario, const TestbedOptions
   return {.allows_overlap = get_planner_options(options).allow_overlap,
           .computes_table_space = options.computes_offline_coverage,
           .sample_divisor = sample_divisor,
-          .egress_count = options.egress_count.value_or(samples_paths ? kDefaultEgressCount : 0)};
+          .egress_count = options.egress_count.value_or(samples_paths ? kDefaultEgressCount : 0),
+          .shard_count = options.config_path.empty()
+                             ? options.shard_count
+                             : load_deployment(options.config_path).get_shard_count()};
 }
 
 RunSummary summarize_run(const GroundTruth& truth, const TestbedOptions& options,

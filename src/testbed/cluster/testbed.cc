@@ -114,7 +114,8 @@ class TestbedRun {
     int64_t earliest_us = std::max(get_time_us(), fault_injector_.get_end_us() + kRecoveryUs);
     report_deadline_us_ =
         std::max(earliest_us + kReportDeadlineUs,
-                 compute_report_deadline_us(scenario_, scenario_.epoch_count - 1));
+                 std::ranges::max(list_report_deadlines_us(scenario_, oracle_options_.shard_count,
+                                                           scenario_.epoch_count - 1)));
     // No host knows when the others have closed the last epoch, which its reads would delay.
     if (options_.assignment) {
       earliest_us = std::max(earliest_us, scenario_.get_duration_us() +

@@ -13,27 +13,30 @@ bool is_crash(const Scenario::Fault& fault) {
   return fault.kind == FaultKind::kKill || fault.kind == FaultKind::kWipe;
 }
 
-// The spans in which two replicas of a shard have a fault, ascending by their begin.
-std::vector<TimeSpan> list_quorum_outages(const Scenario& scenario) {
+// The spans in which two replicas of `shard` have a fault, ascending and disjoint.
+std::vector<TimeSpan> list_quorum_outages(const Scenario& scenario, size_t shard) {
   std::vector<Scenario::Fault> faults;
-  std::ranges::copy_if(scenario.faults, std::back_inserter(faults), [](const auto& fault) {
-    return fault.process.role == ProcessRole::kCollector;
+  std::ranges::copy_if(scenario.faults, std::back_inserter(faults), [&](const auto& fault) {
+    return fault.process.role == ProcessRole::kCollector &&
+           fault.process.index / kReplicaCount == shard;
   });
   std::vector<TimeSpan> outages;
   for (const Scenario::Fault& first : faults) {
     for (const Scenario::Fault& second : faults) {
       TimeSpan outage = first.span.intersect(second.span);
-      if (first.process == second.process || outage.get_length_us() <= 0 ||
-          first.process.index / kReplicaCount != second.process.index / kReplicaCount) {
-        continue;
-      }
+      if (first.process == second.process || outage.get_length_us() <= 0) continue;
       // A replica that has crashed needs both peers.
       if (is_crash(first)) outage.end_us = std::max(outage.end_us, second.span.end_us);
       outages.push_back(outage);
     }
   }
   std::ranges::sort(outages, {}, &TimeSpan::begin_us);
-  return outages;
+  std::vector<TimeSpan> joined;
+  for (const TimeSpan outage : outages) {
+    if (joined.empty() || outage.begin_us > joined.back().end_us) joined.push_back(outage);
+    joined.back().end_us = std::max(joined.back().end_us, outage.end_us);
+  }
+  return joined;
 }
 
 bool has_fault(const Scenario& scenario, ProcessId process, TimeSpan span, bool must_kill) {
@@ -45,14 +48,18 @@ bool has_fault(const Scenario& scenario, ProcessId process, TimeSpan span, bool 
 
 }  // namespace
 
-int64_t compute_report_deadline_us(const Scenario& scenario, size_t epoch_index) {
+std::vector<int64_t> list_report_deadlines_us(const Scenario& scenario, size_t shard_count,
+                                              size_t epoch_index) {
   const int64_t end_us = scenario.get_epoch_span(epoch_index).end_us;
-  int64_t deadline_us = end_us + kReportDeadlineUs;
-  for (const TimeSpan outage : list_quorum_outages(scenario)) {
-    if (outage.end_us <= end_us || outage.begin_us >= deadline_us) continue;
-    deadline_us = std::max(deadline_us, outage.end_us + outage.get_length_us() + kReportDeadlineUs);
+  std::vector<int64_t> deadlines_us;
+  for (size_t shard = 0; shard < shard_count; ++shard) {
+    int64_t& deadline_us = deadlines_us.emplace_back(end_us + kReportDeadlineUs);
+    for (const TimeSpan outage : list_quorum_outages(scenario, shard)) {
+      if (outage.end_us <= end_us || outage.begin_us >= deadline_us) continue;
+      deadline_us += outage.end_us - std::max(outage.begin_us, end_us) + outage.get_length_us();
+    }
   }
-  return deadline_us;
+  return deadlines_us;
 }
 
 bool is_report_complete(const Scenario& scenario, size_t epoch_index,

@@ -99,10 +99,11 @@ struct Observations {
   std::map<SavedBatchId, uint64_t> saved_record_counts;  // Batches with two acknowledgements.
 };
 
-// When the epoch's first report is due. That is kReportDeadlineUs after its end, unless the faults
-// take a shard's quorum by then. The time then counts from the end of that outage, and grows by the
-// outage's length, because the routers must first upload their spools.
-int64_t compute_report_deadline_us(const Scenario& scenario, size_t epoch_index);
+// When each shard's first report of the epoch is due: kReportDeadlineUs after its end. Time without
+// the shard's quorum does not count. Each such outage also adds its length, because the routers
+// must first upload their spools.
+std::vector<int64_t> list_report_deadlines_us(const Scenario& scenario, size_t shard_count,
+                                              size_t epoch_index);
 
 // Whether `report` has the manifest of every router that no fault affected between the epoch's
 // start and the report's receipt.

@@ -185,7 +185,8 @@ void check_epoch(const GroundTruth& truth, const Observations& observations,
   const EgressSample egresses(scenario, options.egress_count, epoch_index);
   std::vector<PathTally> tallies =
       tally_paths(truth, epoch_index, sample, egresses, missing_flow_ids);
-  check_reports(truth, epoch_index, observed.reports, tallies, verdict, violations);
+  check_reports(truth, epoch_index, observed.reports, tallies, options.shard_count, verdict,
+                violations);
   if (!options.computes_table_space) return;
   if (!egresses.get_routers().empty()) {
     tallies = tally_paths(truth, epoch_index, sample, EgressSample(scenario, 0, epoch_index), {});

@@ -22,6 +22,7 @@ struct OracleOptions {
   uint32_t sample_divisor = 1;
   // The claims of single paths are checked for this many egress routers per epoch, or all for 0.
   size_t egress_count = 0;
+  size_t shard_count = 1;
   size_t max_thread_count = 8;  // Each checks one epoch at a time.
 };
 

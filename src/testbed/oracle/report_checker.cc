@@ -83,8 +83,10 @@ class ReportChecker {
     check_fault_gaps(report);
   }
 
-  void check_deadline(std::span<const ObservedReport> reports) {
-    const int64_t deadline_us = compute_report_deadline_us(scenario_, epoch_index_);
+  void check_deadline(std::span<const ObservedReport> reports, size_t shard_count) {
+    // Any shard can report.
+    const int64_t deadline_us =
+        std::ranges::min(list_report_deadlines_us(scenario_, shard_count, epoch_index_));
     const double limit_seconds = convert_to_seconds(deadline_us - epoch_.end_us);
     std::vector<const ObservedReport*> listings;
     for (const ObservedReport& report : reports) {
@@ -284,10 +286,10 @@ class ReportChecker {
 
 void check_reports(const GroundTruth& truth, size_t epoch_index,
                    std::span<const ObservedReport> reports, std::span<const PathTally> tallies,
-                   EpochVerdict& verdict, Violations& violations) {
+                   size_t shard_count, EpochVerdict& verdict, Violations& violations) {
   ReportChecker checker(truth, epoch_index, tallies, verdict, violations);
   for (const ObservedReport& report : reports) checker.check_report(report);
-  checker.check_deadline(reports);
+  checker.check_deadline(reports, shard_count);
   if (!reports.empty()) checker.attribute_missing_flows(reports.back());
 }
 

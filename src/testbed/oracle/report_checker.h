@@ -21,6 +21,6 @@ struct PathTally {
 // Requires the flow counts of `verdict`, and adds its understatement and causes.
 void check_reports(const GroundTruth& truth, size_t epoch_index,
                    std::span<const ObservedReport> reports, std::span<const PathTally> tallies,
-                   EpochVerdict& verdict, Violations& violations);
+                   size_t shard_count, EpochVerdict& verdict, Violations& violations);
 
 }  // namespace flowstitch::testbed

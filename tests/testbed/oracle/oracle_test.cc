@@ -366,19 +366,24 @@ TEST(ReportDeadlineTest, OnlyALostQuorumExtendsIt) {
                                kind,
                                {ProcessRole::kCollector, index}});
   };
-  const auto get_deadline_seconds = [&](size_t epoch_index) {
-    return compute_report_deadline_us(scenario, epoch_index) / kSecondUs;
+  const auto get_deadline_seconds = [&](size_t epoch_index, size_t shard = 1) {
+    return list_report_deadlines_us(scenario, 2, epoch_index).at(shard) / kSecondUs;
   };
   add_fault(FaultKind::kPause, 0, 3, 7);
   add_fault(FaultKind::kPartition, 0, 3, 7);
   add_fault(FaultKind::kPause, 1, 7, 9);
   add_fault(FaultKind::kPause, 3, 3, 7);
   EXPECT_EQ(get_deadline_seconds(0), 4 + 30);
+  EXPECT_EQ(get_deadline_seconds(0, /*shard=*/0), 4 + 30);
   add_fault(FaultKind::kPause, 5, 2, 6);
   EXPECT_EQ(get_deadline_seconds(0), 6 + 3 + 30);
   EXPECT_EQ(get_deadline_seconds(1), 8 + 30);
   scenario.faults.back().kind = FaultKind::kKill;
   EXPECT_EQ(get_deadline_seconds(0), 7 + 4 + 30);
+  EXPECT_EQ(get_deadline_seconds(0, /*shard=*/0), 4 + 30);
+  // A brief outage does not restart the 30 s, however many pairs of replicas it has.
+  for (const uint16_t index : {0, 1, 2}) add_fault(FaultKind::kPause, index, 32, 33);
+  EXPECT_EQ(get_deadline_seconds(0, /*shard=*/0), 4 + 30 + 2);
 }
 
 Scenario make_outage_scenario() {
@@ -400,6 +405,12 @@ TEST_F(OutageTest, AcceptsAReportAfterTheOutageButNotMuchLater) {
   EXPECT_EQ(join_violations(), "");
   get_report().received_us = 118 * kSecondUs;
   expect_violation("no report was received within 109 s");
+}
+
+TEST_F(OutageTest, CatchesALateReportIfAnotherShardHadItsQuorum) {
+  options_.shard_count = 2;
+  get_report().received_us = 50 * kSecondUs;
+  expect_violation("no report was received within 30 s");
 }
 
 TEST_F(OracleTest, CatchesOverstatedMinimumCoverage) {
