@@ -25,6 +25,8 @@ constexpr uint32_t kCoverageBlockFormatVersion = 3;
 constexpr ptrdiff_t kMinFetchedSummaryCount = 4;
 // The time that one call spends on summaries that it can do without.
 constexpr std::chrono::milliseconds kOptionalWorkDuration{500};
+// Per Reader, so that a long query after an upgrade leaves most reports to the background step.
+constexpr size_t kMaxRequestedReplacementCount = 8;
 constexpr std::chrono::hours kBlockPreparationDuration{1};
 // The time, summed over its threads, for which a request for a long period computes old reports.
 constexpr int64_t kLongPeriodReportBudgetUs = 2 * kSecondUs;
@@ -97,8 +99,7 @@ class PeriodService::Reader {
       CoverageSummaryPointer& summary = summaries[index];
       if (missing_reports == MissingReports::kRequest && !has_current_rules(summary)) {
         may_be_outdated = true;
-        summary = can_stand_in(summary) ? make_provisional(*summary)
-                                        : service_.summaries_.find_summary(epoch);
+        summary = request_summary(epoch, summary);
         if (!summary) block->period.add_pending_epoch();
       } else if (!summary && epoch < first_awaited_epoch_ && report_budget_us_ <= 0) {
         block->period.add_pending_epoch();
@@ -209,6 +210,14 @@ class PeriodService::Reader {
     return std::make_shared<pb::CoverageSummary>(std::move(summary));
   }
 
+  // Like complete_summary, but it leaves all computation to the pipeline.
+  CoverageSummaryPointer request_summary(Epoch epoch, const CoverageSummaryPointer& known) {
+    if (!can_stand_in(known)) return service_.summaries_.find_summary(epoch);
+    if (++stand_in_count_ <= kMaxRequestedReplacementCount)
+      service_.summaries_.request_summary(epoch);
+    return make_provisional(*known);
+  }
+
   CoverageSummaryPointer complete_summary(Epoch epoch, const CoverageSummaryPointer& known) {
     if (has_current_rules(known)) return service_.summaries_.update_merged_bytes(known, wait_);
     if (!has_time() && can_stand_in(known)) return make_provisional(*known);
@@ -227,6 +236,7 @@ class PeriodService::Reader {
   std::atomic<int64_t>& report_budget_us_;
   std::optional<pb::CoverageSummaryList> peer_blocks_;
   bool may_peers_have_summaries_ = true;
+  size_t stand_in_count_ = 0;
 };
 
 PeriodService::PeriodService(ReportService& reports, SummaryService& summaries, ObjectStore& store,

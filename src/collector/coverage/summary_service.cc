@@ -43,6 +43,10 @@ Step SummaryService::make_requested_report_step() {
           }};
 }
 
+void SummaryService::request_summary(Epoch epoch) {
+  pipeline_.request_task(kRequestedReportStepName, epoch, 0, 0);
+}
+
 CoverageSummaryPointer SummaryService::find_summary(Epoch epoch) {
   if (epoch >= reports_.get_open_epoch()) return nullptr;
   const EpochSnapshotPointer snapshot = reports_.read_epoch(epoch);
@@ -50,7 +54,7 @@ CoverageSummaryPointer SummaryService::find_summary(Epoch epoch) {
   if (known && reports_.is_current(*known, snapshot)) {
     return apply_finality(update_merged_bytes(known, {}));
   }
-  pipeline_.request_task(kRequestedReportStepName, epoch, 0, 0);
+  request_summary(epoch);
   auto earlier = reports_.find_earlier_summary(*snapshot);
   return earlier ? apply_finality(std::make_shared<pb::CoverageSummary>(std::move(*earlier)))
                  : nullptr;

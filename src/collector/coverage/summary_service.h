@@ -40,11 +40,13 @@ class SummaryService {
   // The pipeline must run this step, so that no report depends on the duration of a merge or on
   // another shard.
   Step make_byte_count_step();
-  // The pipeline must run this step for find_summary.
+  // The pipeline must run this step for request_summary and find_summary.
   Step make_requested_report_step();
 
   // Returns nullptr until the report is published.
   CoverageSummaryPointer get_summary(Epoch epoch, const MergeWait& wait = {kReportMergeWait});
+  // Lets the pipeline cache the current summary, and does not wait for it.
+  void request_summary(Epoch epoch);
   // Waits for no report or merge. Unless the current summary is cached, it requests that from the
   // pipeline, and returns ReportService::find_earlier_summary or nullptr.
   CoverageSummaryPointer find_summary(Epoch epoch);

@@ -66,6 +66,18 @@ TEST_F(AvailableCoverageTest, KeepsTheEarlierBoundUntilALateManifestIsReported) 
   EXPECT_EQ(read_coverage()["min_listed_coverage"], 1);
 }
 
+TEST_F(AvailableCoverageTest, ReplacesTheSummaryOfAnEarlierRelease) {
+  inputs.save_objects(store);
+  const auto summary = std::make_shared<pb::CoverageSummary>(*summaries.get_summary(kEpoch));
+  summary->set_format_version(kCoverageSummaryFormatVersion - 1);
+  summaries.get_cache().add_summary(summary);
+  const nlohmann::json provisional = read_coverage();
+  EXPECT_EQ(provisional["min_coverage"], 1);
+  EXPECT_EQ(provisional["is_complete"], false);
+  run_requested_reports();
+  EXPECT_EQ(read_coverage()["is_complete"], true);
+}
+
 TEST_F(AvailableCoverageTest, IgnoresAReportOfObjectsThatTheSnapshotLacks) {
   inputs.save_objects(store);
   summaries.get_summary(kEpoch);
