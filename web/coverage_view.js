@@ -162,7 +162,7 @@ function createPairMap(matrix) {
       if (coverage === null) return 'no path';
       const bound = bounds[row][column] ?? coverage;
       const detourText = bound < coverage ? `, or ${formatCoverage(bound)} on a detour` : '';
-      return `at least ${formatCoverage(coverage)}${detourText}${groupText}`;
+      return `at least ${formatCoverage(coverage)}${groupText}${detourText}`;
     },
   });
 }
