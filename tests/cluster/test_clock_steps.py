@@ -8,7 +8,14 @@ from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
-from cluster_support import PROGRAM, generate_scenario, run_flowstitch, start_cluster, wait_until
+from cluster_support import (
+    PROGRAM,
+    append_table,
+    generate_scenario,
+    run_flowstitch,
+    start_cluster,
+    wait_until,
+)
 from collector_processes import CollectorProcesses
 from collectors import LOADER
 
@@ -55,13 +62,33 @@ def sum_flow_bytes(cluster, dump_name):
     return totals
 
 
+def step_system_clock(node, step_us):
+    path = Path(node["data_directory"]).with_name("clock-step-us")
+    path.with_suffix(".new").write_text(str(step_us))
+    path.with_suffix(".new").rename(path)
+
+
+def test_one_fast_collector_clock_makes_no_report_final(tmp_path):
+    options = ["--family", "mesh", "--epochs", 1, "--epoch-seconds", 6]
+    scenario = generate_scenario(tmp_path, *options)
+    append_table(scenario, "event", at=0, kind="kill", node="router:r1", duration=3600)
+    with start_cluster(scenario, tmp_path / "run") as cluster:
+        epoch_us = cluster.description["epoch_us"]
+        step_system_clock(cluster.description["nodes"]["collector:0"], 60 * epoch_us)
+        wait_until(lambda: cluster.get_json("/v1/status", 1)["clock_errors"])
+        wait_until(lambda: cluster.get_json("/v1/report")["epoch"] >= cluster.first_epoch)
+        for path in ("/v1/report", "/v1/coverage"):
+            coverage = cluster.get_json(path, epoch=cluster.first_epoch)
+            assert "r1" in [gap["router"] for gap in coverage["gaps"]]
+            assert not coverage["is_final"]
+
+
 def test_steps_of_all_system_clocks_lose_and_misdate_no_flow(tmp_path):
     options = ["--epochs", 5, "--epoch-seconds", 3, "--budget", 20_000]
     with start_cluster(generate_scenario(tmp_path, *options), tmp_path / "run") as cluster:
-        nodes = cluster.description["nodes"]
-        step_paths = [
-            Path(node["data_directory"]).with_name("clock-step-us")
-            for name, node in nodes.items()
+        nodes = [
+            node
+            for name, node in cluster.description["nodes"].items()
             if not name.startswith("etcd")
         ]
 
@@ -70,18 +97,17 @@ def test_steps_of_all_system_clocks_lose_and_misdate_no_flow(tmp_path):
 
         wait_until(lambda: time.time() * 1e6 > cluster.description["start_us"])
         for step_us in (20 * DAY_US, -DAY_US):
-            for path in step_paths:
-                path.with_suffix(".new").write_text(str(step_us))
-                path.with_suffix(".new").rename(path)
-            expected_offsets = [step_us // DAY_US] * len(step_paths)
+            for node in nodes:
+                step_system_clock(node, step_us)
+            expected_offsets = [step_us // DAY_US] * len(nodes)
             wait_until(
                 lambda: [round(offset / DAY_US) for offset in list_offsets_us()] == expected_offsets
             )
         summary = cluster.wait_for_summary()
         assert summary["violations"] == []
         assert sum_flow_bytes(cluster, "flows") == sum_flow_bytes(cluster, "truth") != {}
-        for path in step_paths:
-            path.unlink()
+        for node in nodes:
+            step_system_clock(node, 0)
         wait_until(lambda: list_offsets_us() == [])
 
 

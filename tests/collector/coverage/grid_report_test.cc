@@ -1,6 +1,8 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cmath>
+#include <random>
 
 #include "collector/coverage/epoch_report.h"
 #include "collector/history/history_builder.h"
@@ -10,6 +12,32 @@
 namespace flowstitch::collector {
 namespace {
 
+Topology make_grid(RouterId side) {
+  std::vector<Link> links;
+  for (RouterId router = 0; router < side * side; ++router) {
+    if (router % side > 0) links.push_back({router, static_cast<RouterId>(router - 1)});
+    if (router >= side) links.push_back({router, static_cast<RouterId>(router - side)});
+  }
+  return make_symmetric_topology(size_t{side} * side, links);
+}
+
+// The neighbors of each router, and kNoRouter.
+std::vector<std::vector<RouterId>> list_hops(const Topology& topology) {
+  std::vector<std::vector<RouterId>> hops(topology.get_router_count(), {kNoRouter});
+  for (const Link& link : topology.links) hops[link.source].push_back(link.target);
+  return hops;
+}
+
+std::unique_ptr<EpochReport> compute_corner_report(const Topology& grid,
+                                                   const EpochInputs& inputs) {
+  std::vector<bool> is_edge(grid.get_router_count());
+  is_edge.front() = is_edge.back() = true;
+  const EpochSnapshot snapshot = inputs.make_snapshot();
+  HistoryBuilder builder({}, grid, is_edge);
+  return std::make_unique<EpochReport>(CoverageConfig{.router_count = is_edge.size()}, snapshot,
+                                       builder.build_history(snapshot));
+}
+
 // A grid of equal weights, with edge routers in two opposite corners. Every router owns the lower
 // half of the hash space, and the neighbors of the last corner own the upper half too.
 class GridReportTest : public testing::Test {
@@ -18,18 +46,8 @@ class GridReportTest : public testing::Test {
   static constexpr RouterId kLastCorner = kSide * kSide - 1;
   static constexpr uint64_t kCornerPathCount = 8'233'430'727'600;  // 46 choose 23.
 
-  static Topology make_grid() {
-    std::vector<Link> links;
-    for (RouterId router = 0; router <= kLastCorner; ++router) {
-      if (router % kSide > 0) links.push_back({router, static_cast<RouterId>(router - 1)});
-      if (router >= kSide) links.push_back({router, static_cast<RouterId>(router - kSide)});
-    }
-    return make_symmetric_topology(kLastCorner + 1, links);
-  }
-
   GridReportTest() {
-    std::vector<std::vector<RouterId>> hops(kLastCorner + 1, {kNoRouter});
-    for (const Link& link : topology_.links) hops[link.source].push_back(link.target);
+    const auto hops = list_hops(topology_);
     for (RouterId router = 0; router <= kLastCorner; ++router) {
       const bool owns_all = std::ranges::count(hops[router], kLastCorner) > 0;
       std::vector<ContextRanges> contexts;
@@ -44,15 +62,10 @@ class GridReportTest : public testing::Test {
   }
 
   pb::CoverageSummary compute_summary() const {
-    std::vector<bool> is_edge(kLastCorner + 1);
-    is_edge[0] = is_edge[kLastCorner] = true;
-    const EpochSnapshot snapshot = inputs_.make_snapshot();
-    HistoryBuilder builder({}, topology_, is_edge);
-    return EpochReport({.router_count = kLastCorner + 1}, snapshot, builder.build_history(snapshot))
-        .get_summary();
+    return compute_corner_report(topology_, inputs_)->get_summary();
   }
 
-  Topology topology_ = make_grid();
+  Topology topology_ = make_grid(kSide);
   EpochInputs inputs_{{}, 30'000'000, topology_};
 };
 
@@ -73,6 +86,36 @@ TEST_F(GridReportTest, BoundsPathsWhoseGapsAllDiffer) {
   EXPECT_EQ(summary.path_count(), 2 * kCornerPathCount + 2);
   EXPECT_EQ(summary.min_listed_coverage(), 0.5);
   EXPECT_EQ(summary.expected_coverage(), 0.5);
+}
+
+// Expected failure: bug 1015 in docs/known-issues.md. The 705,432 paths between two corners have
+// overlapping ranges with different retained shares, so they exceed the limit of exact classes.
+TEST(OverflowingGridTest, APairsBoundIsThatOfItsWorstPath) {
+  constexpr uint64_t kSliceCount = 64;
+  constexpr uint64_t kSliceSize = kHashSpaceSize / kSliceCount;
+  const Topology grid = make_grid(12);
+  const auto hops = list_hops(grid);
+  EpochInputs inputs({}, 30'000'000, grid);
+  std::mt19937 random(1);
+  for (RouterId router = 0; router < hops.size(); ++router) {
+    std::vector<ContextRanges> contexts;
+    for (const RouterId previous : hops[router]) {
+      for (const RouterId next : hops[router]) {
+        const uint64_t begin = random() % (kSliceCount - 3) * kSliceSize;
+        contexts.push_back({{previous, router, next}, {{begin, begin + 4 * kSliceSize}}});
+      }
+    }
+    inputs.add_steady_manifest(router, contexts).set_retained_share(0.5 + router % 7 / 16.0);
+  }
+  const auto report = compute_corner_report(grid, inputs);
+  const auto egress = static_cast<RouterId>(hops.size() - 1);
+  double worst_coverage = 0;
+  visit_selected_paths(report->get_paths(), {.ingress = 0, .egress = egress, .limit = 1},
+                       [&](const RoutedPath&, double coverage) { worst_coverage = coverage; });
+  const double bound = report->get_paths().get_pair_coverage(0, egress).value_or(0);
+  EXPECT_GT(bound, 0);
+  EXPECT_LE(bound, worst_coverage);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(bound, worst_coverage - 0.005), "worst_coverage");
 }
 
 // Every router is an edge router, and the ingress owns all hashes of a path.
@@ -114,6 +157,9 @@ TEST(SampledCausesTest, KeepTheBoundsAndEstimateEachGap) {
     const auto gap = std::ranges::find(sampled.gaps(), expected.router(), &pb::Gap::router);
     ASSERT_NE(gap, sampled.gaps().end());
     EXPECT_EQ(expected.path_count(), 61);
+    // Four standard deviations, so that no single gap is far off.
+    EXPECT_NEAR(static_cast<double>(gap->path_count()) / 61, 1, 0.52);
+    EXPECT_NEAR(gap->expected_loss() / expected.expected_loss(), 1, 0.52);
     count_variance += std::pow(static_cast<double>(gap->path_count()) / 61 - 1, 2) / 61;
     loss_variance += std::pow(gap->expected_loss() / expected.expected_loss() - 1, 2) / 61;
     explained_share += gap->expected_loss();
