@@ -85,3 +85,25 @@ The overlay step skips an epoch without batches, and a request's merge of one no
 With 20 dead router processes, 10.6% of the flows were missing. The measured coverage was null, as it should be. But each dead router had an `expected_loss` of 0.001%, so
 `expected_coverage` was almost 100%. The sample ends a flow at the first silent router. That was a core router, no listed pair has one, and the flow lost its weight. Such a flow now counts for a silent edge
 router, and the figure is 91.3%. The truth is 89.4%; about 1% of all flows have both ends in the site, and no router samples them.
+
+## A chain file that is missing, torn or stale
+
+"A lost write is safe" was wrong. A router with a corrupt chain file began a new chain, whose first link named no predecessor. If it had restarted within an epoch, that epoch counted as
+delivered, even if the earlier process's manifest was lost. A stale file did the same. The unrecorded time was still a `not_recording` gap, but that gap lets a bill close.
+
+| Option | Result |
+|---|---|
+| The first epoch of every new chain is lost | Every first start and every upgrade would discard that epoch's claims and block a bill. |
+| An abandoned epoch is always lost | So would every reboot, and a new chain abandons nothing. |
+| The link states `last_unproven_epoch` if the router has evidence of a lost write | Chosen. |
+
+The evidence is a newest file that is invalid or unreadable, which a failed write also leaves, or a stop record beyond the chain's end. The stop record moves to the
+recovery directory while the data directory is unwritable. An upgrade from 0.6.0 has a stop record and no chain too, so a new chain after a manifest without a link relies on the upload order.
+
+Two more faults of this kind are fixed. A link that passed over a saved manifest fell back to the inference from upload order, which cannot see a lost manifest; the epoch is now lost.
+A router that could not list the directory numbered its files from 1, so the stale file won at the next start; numbers now begin at the incarnation.
+
+**Cost.** A router that stops while its disk is full has a permanent `no_manifest` gap from that epoch to its restart, even if it uploaded everything.
+
+**What leaves no evidence.** A data directory that is replaced or restored between two processes of one epoch looks like a first start or a reboot. So does one in which no file can be created, after a reboot
+or a second stop in one epoch. The earlier process's time is then a `not_recording` gap.

@@ -24,3 +24,11 @@ Any other read can fail between its check and the copy, checksum or parsing that
 
 **Rejected on paper:** A signal handler could map zeros over the page, but verified data would then read as zeros, and a wrong answer is worse than a restart.
 `mlock` prevents an eviction but no truncation, and costs as much memory as a copy.
+
+**What stands in the way of `pread`:** It is not a local change, and none of it is built or measured.
+
+- `StoredEpoch::map_entry` returns each object as a `SharedBytes` view of its segment's mapping. About 30 source files read such views or probe them with `is_memory_readable`.
+  They need a handle with a file, an offset and a size instead, and so do `Disk` and its test doubles.
+- `EpochMerger` calls `load_all_sections` for every batch of both epochs, and keeps the views until it ends. Those pages are reclaimable now. With `pread` they would be heap
+  memory of the size of both epochs, which is bug 26. Merge must first work on one range of keys at a time, and release its sections.
+- `SectionReader` alone could read with `pread` where it copies now. That shortens the window for scans and small merges, but fixes neither expected failure.

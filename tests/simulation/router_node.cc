@@ -32,6 +32,21 @@ struct StoppableRouter final : StateMachine {
   std::optional<router::Router> router;
 };
 
+// Removes the chain's files, or makes the newest one invalid.
+void corrupt_chain_file(Cluster& cluster, Disk& disk) {
+  try {
+    const std::vector<std::string> names = disk.list_directory("manifest-chain");
+    if (names.empty() || cluster.scheduler.draw_boolean(0.5)) {
+      disk.remove_path("manifest-chain");
+    } else {
+      disk.append_to_file("manifest-chain/" + names.back(), std::array<std::string_view, 1>{"1"});
+    }
+    cluster.checker.increment_counter("fault_chain_file");
+  } catch (const Error&) {
+    // The disk has another fault.
+  }
+}
+
 // The process ends once its executor has spooled the open epoch.
 void schedule_orderly_stop(Cluster& cluster, Process& process, StoppableRouter& node,
                            TaskExecutor& executor) {
@@ -45,6 +60,7 @@ void schedule_orderly_stop(Cluster& cluster, Process& process, StoppableRouter& 
   const auto restart_process = [&cluster, &host = process.get_host(), downtime_us] {
     ++host.stop_count;
     host.process.reset();
+    if (cluster.scheduler.draw_boolean(0.2)) corrupt_chain_file(cluster, host.disk);
     cluster.scheduler.schedule_event(downtime_us, [&] {
       if (--host.stop_count == 0) cluster.start_process(host);
     });

@@ -12,6 +12,16 @@ bool is_abandoned(const pb::ChainLink& link, Epoch epoch) {
   });
 }
 
+// Whether manifests of `epoch` may precede `link` without being in its chain. A chain that follows
+// a manifest without a link relies on the upload order instead.
+bool may_omit_manifests(const pb::ChainLink& link, Epoch epoch, const RouterUploads& uploads) {
+  const auto is_unlinked = [](const ManifestOutline& entry) {
+    return entry.kind == ManifestKind::kRecording && !entry.link;
+  };
+  return link.has_last_unproven_epoch() && epoch <= link.last_unproven_epoch() &&
+         (link.has_previous() || std::ranges::none_of(uploads.manifests, is_unlinked));
+}
+
 // Null if `uploads` lack the manifest that `link` names.
 const pb::ChainLink* find_previous_link(const pb::ChainLink& link, const RouterUploads& uploads) {
   const auto manifest = std::ranges::find_if(uploads.manifests, [&](const ManifestOutline& entry) {
@@ -25,6 +35,7 @@ Delivery check_predecessors(Epoch epoch, const RouterUploads& uploads,
                             const pb::ChainLink& newest) {
   const pb::ChainLink* link = &newest;
   for (size_t count = 0; link != nullptr && count <= uploads.manifests.size(); ++count) {
+    if (may_omit_manifests(*link, epoch, uploads)) return Delivery::kLost;
     if (!link->has_previous() || link->previous().epoch() != epoch) return Delivery::kDelivered;
     link = find_previous_link(*link, uploads);
   }
@@ -94,11 +105,12 @@ std::optional<ChainVerdict> follow_chain(Epoch epoch, Epoch last_epoch, Epoch la
   }
   const RouterUploads last = read_uploads(last_epoch);
   const ManifestOutline* newest = find_newest_linked(last);
-  const bool is_silent_about_epoch =
-      link.has_previous() ? newest != nullptr && get_previous_position(link) <
-                                                     std::pair(last_epoch, newest->incarnation)
-                          : newest == nullptr;
-  if (is_silent_about_epoch) return std::nullopt;
+  if (!link.has_previous() && newest == nullptr) return std::nullopt;
+  // A link that omits a saved manifest comes from a stale chain file, and may omit others too.
+  if (link.has_previous() && newest != nullptr &&
+      get_previous_position(link) < std::pair(last_epoch, newest->incarnation)) {
+    link.set_last_unproven_epoch(epoch);
+  }
   return ChainVerdict{find_delivery(epoch, read_uploads(epoch), &link), position.first};
 }
 

@@ -15,7 +15,7 @@ namespace flowstitch::collector {
 enum class Delivery : uint8_t {
   kPending,    // No saved object states that the router has nothing more to upload.
   kDelivered,  // Every manifest that it wrote for the epoch is saved.
-  kLost,       // It has given up a part of the epoch.
+  kLost,       // It has given up a part of the epoch, or cannot name all of its manifests.
 };
 
 struct ManifestOutline {
@@ -46,7 +46,7 @@ struct ChainVerdict {
 // Follows a router's chain back from `later_epoch` to the successor of `epoch`, and returns
 // find_delivery. `last_epoch` is the latest through `epoch` that has a manifest of the router, if
 // any has. Returns nothing if the links say nothing about `epoch`: they begin after manifests of
-// release 0.6.0, or their router could not save the chain.
+// release 0.6.0, or have a cycle.
 std::optional<ChainVerdict> follow_chain(Epoch epoch, Epoch last_epoch, Epoch later_epoch,
                                          const std::function<RouterUploads(Epoch)>& read_uploads);
 

@@ -3,11 +3,14 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <limits>
+#include <optional>
 #include <utility>
 
 #include "common/base/error.h"
 #include "common/base/log.h"
 #include "common/protocol/manifest.h"
+#include "common/storage/readable_memory.h"
 
 namespace flowstitch::router {
 namespace {
@@ -36,6 +39,17 @@ void replace_chain_files(Disk& disk, const std::string& name, std::string_view c
   }
 }
 
+std::optional<pb::ChainState> read_chain_file(Disk& disk, const std::string& name) {
+  const SharedBytes file = disk.map_file(fmt::format("{}/{}", kChainDirectory, name));
+  const std::string_view content = file.view().substr(std::min(kChecksumLength, file.size()));
+  pb::ChainState state;
+  const bool is_valid = is_memory_readable(file.view()) &&
+                        file.view().starts_with(format_chain_checksum(content)) &&
+                        state.ParseFromArray(content.data(), static_cast<int>(content.size())) &&
+                        state.format_version() == kChainFormatVersion;
+  return is_valid ? std::optional(std::move(state)) : std::nullopt;
+}
+
 auto get_chain_position(const auto& message) {
   return std::pair(message.epoch(), message.incarnation());
 }
@@ -44,16 +58,18 @@ auto get_chain_position(const auto& message) {
 
 ManifestChain::ManifestChain(const Timing& timing, uint64_t incarnation, Disk& disk,
                              TaskExecutor& executor)
-    : timing_(timing), disk_(disk), executor_(executor) {
+    : timing_(timing), disk_(disk), executor_(executor), file_number_(incarnation) {
   state_.set_format_version(kChainFormatVersion);
   state_.mutable_next_link()->set_chain_id(incarnation);
   try {
     load_state();
   } catch (const Error& error) {
-    log_warning("beginning a new chain of manifests: {}", error.what());
+    log_warning("the chain of manifests may omit those of earlier processes: {}", error.what());
+    state_.mutable_next_link()->set_last_unproven_epoch(std::numeric_limits<uint64_t>::max());
   }
 }
 
+// Loads the newest valid file, and throws Error if that is not the newest file.
 void ManifestChain::load_state() {
   std::vector<std::string> names = disk_.list_directory(kChainDirectory);
   std::ranges::reverse(names);
@@ -61,17 +77,13 @@ void ManifestChain::load_state() {
     uint64_t number = 0;
     std::from_chars(name.data(), name.data() + name.size(), number);
     file_number_ = std::max(file_number_, number);
-    const SharedBytes file = disk_.map_file(fmt::format("{}/{}", kChainDirectory, name));
-    const std::string_view content = file.view().substr(std::min(kChecksumLength, file.size()));
-    pb::ChainState state;
-    if (file.view().starts_with(format_chain_checksum(content)) &&
-        state.ParseFromArray(content.data(), static_cast<int>(content.size())) &&
-        state.format_version() == kChainFormatVersion) {
-      state_ = std::move(state);
-      return;
+    if (auto state = read_chain_file(disk_, name)) {
+      state_ = std::move(*state);
+      if (name == names.front()) return;
+      break;
     }
   }
-  if (!names.empty()) throw Error("no file in {} is valid", kChainDirectory);
+  if (!names.empty()) throw Error("{}/{} is invalid", kChainDirectory, names.front());
 }
 
 void ManifestChain::save_state() {
@@ -91,9 +103,11 @@ void ManifestChain::append_manifest(pb::EpochCheckpoint& checkpoint) {
     link = checkpoint.manifest().link();
   } else {
     reopen_epoch(checkpoint);
+    update_unproven_epoch(checkpoint);
     *checkpoint.mutable_manifest()->mutable_link() = link;
   }
   *state_.mutable_last_link() = link;
+  link.clear_last_unproven_epoch();
   link.mutable_previous()->set_epoch(epoch);
   link.mutable_previous()->set_incarnation(checkpoint.incarnation());
   if (get_process_end_us(checkpoint.manifest()) == timing_.get_end_us(epoch)) {
@@ -102,6 +116,19 @@ void ManifestChain::append_manifest(pb::EpochCheckpoint& checkpoint) {
     state_.clear_open_epoch();
   }
   save_state();
+}
+
+// The stop record reveals a missing or stale chain file. No earlier process can have run in the
+// checkpoint's epoch if the checkpoint begins with it.
+void ManifestChain::update_unproven_epoch(const pb::EpochCheckpoint& checkpoint) {
+  pb::ChainLink& link = *state_.mutable_next_link();
+  Epoch epoch = checkpoint.epoch();
+  if (link.previous().epoch() < previous_stop_epoch_ && previous_stop_epoch_ <= epoch)
+    link.set_last_unproven_epoch(std::max<Epoch>(link.last_unproven_epoch(), previous_stop_epoch_));
+  if (!link.has_last_unproven_epoch()) return;
+  if (epoch > 0 && checkpoint.manifest().measurement().begin_us() == timing_.get_start_us(epoch))
+    --epoch;
+  link.set_last_unproven_epoch(std::min<Epoch>(link.last_unproven_epoch(), epoch));
 }
 
 // A process may have crashed after it saved the chain, and before it closed the checkpoint.

@@ -12,12 +12,14 @@
 namespace flowstitch::router {
 
 // Saves each change through the executor, and so before the spool has the manifest concerned. If a
-// change is lost, the next process abandons more epochs than necessary.
+// later process finds that a change may be lost, its first link has a last_unproven_epoch.
 class ManifestChain {
  public:
   // Begins a new chain unless `disk` has one. The references must outlive the executor's tasks.
   ManifestChain(const Timing& timing, uint64_t incarnation, Disk& disk, TaskExecutor& executor);
 
+  // Precedes the other calls. An earlier process stopped in `epoch` and wrote a manifest for it.
+  void set_previous_stop_epoch(Epoch epoch) { previous_stop_epoch_ = epoch; }
   // For each recovered epoch that is not resumed, and then each one that this process closes, in
   // order. Sets the manifest's link, unless the checkpoint is closed already.
   void append_manifest(pb::EpochCheckpoint& checkpoint);
@@ -29,13 +31,15 @@ class ManifestChain {
   void load_state();
   void save_state();
   void reopen_epoch(const pb::EpochCheckpoint& checkpoint);
+  void update_unproven_epoch(const pb::EpochCheckpoint& checkpoint);
   void abandon_epochs(Epoch first, Epoch last);
 
   Timing timing_;
   Disk& disk_;
   TaskExecutor& executor_;
   pb::ChainState state_;
-  uint64_t file_number_ = 0;
+  uint64_t file_number_;
+  Epoch previous_stop_epoch_ = 0;  // 0 if there is no stop record.
 };
 
 }  // namespace flowstitch::router

@@ -77,6 +77,8 @@ void Router::recover_and_start(int64_t now_us) {
     endpoints_.resume_epoch(resumed->checkpoint.manifest().key_changes(), now_us);
     log_info("resuming epoch {} with {} records", epoch, resumed->records->get_record_count());
   }
+  if (environment_.chain != nullptr)
+    environment_.chain->set_previous_stop_epoch(options_.previous_stop.epoch);
   for (EpochState& state : recovered) {
     if (environment_.source.has_port_counters()) add_uncounted_port_readings(state.checkpoint);
     const Epoch closed_epoch = state.checkpoint.epoch();

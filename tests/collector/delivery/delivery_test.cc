@@ -17,6 +17,7 @@ class DeliveryTest : public testing::Test {
     manifest.set_format_version(2);
     manifest.mutable_measurement()->set_end_us(kDeliveryTiming.get_start_us(epoch) + duration_us);
     *manifest.mutable_link() = next_link_;
+    next_link_.clear_last_unproven_epoch();
     next_link_.mutable_previous()->set_epoch(epoch);
     next_link_.mutable_previous()->set_incarnation(incarnation);
   }
@@ -115,11 +116,34 @@ TEST_F(DeliveryTest, AChainThatOmitsASavedManifestOrHasACycleProvesNothing) {
   write_manifest(10, 2, 20);
   next_link_ = outdated_link;
   write_manifest(13, 3);
-  EXPECT_EQ(find_chain_delivery(10), std::nullopt);
-  EXPECT_EQ(find_chain_delivery(11), std::nullopt);
+  EXPECT_EQ(find_chain_delivery(10), Delivery::kLost);
+  EXPECT_EQ(find_chain_delivery(11), Delivery::kLost);
   *manifests_.at({13, 3}).mutable_link() = next_link_;
   EXPECT_EQ(find_chain_delivery(11), std::nullopt);
   EXPECT_EQ(find_own_delivery(13), Delivery::kPending);
+}
+
+TEST_F(DeliveryTest, AnUnprovenEpochIsLostEvenIfItsNamedManifestsAreSaved) {
+  write_manifest(8, 1, 20);
+  next_link_.set_last_unproven_epoch(10);
+  write_manifest(10, 3, 40);
+  write_manifest(10, 4);
+  write_manifest(11, 4);
+  for (const Epoch epoch : {8, 9}) EXPECT_EQ(find_chain_delivery(epoch), Delivery::kLost);
+  EXPECT_EQ(find_own_delivery(10), Delivery::kLost);
+  EXPECT_EQ(find_own_delivery(11), Delivery::kDelivered);
+  manifests_.at({10, 3}).mutable_link()->set_last_unproven_epoch(9);
+  EXPECT_EQ(find_own_delivery(10), Delivery::kDelivered);
+}
+
+TEST_F(DeliveryTest, AnUnprovenNewChainIsLostUnlessItFollowsAManifestWithoutALink) {
+  next_link_.set_last_unproven_epoch(10);
+  write_manifest(10, 2);
+  EXPECT_EQ(find_own_delivery(10), Delivery::kLost);
+  write_manifest(10, 1, 20);
+  EXPECT_EQ(find_own_delivery(10), Delivery::kLost);
+  manifests_.at({10, 1}).clear_link();
+  EXPECT_EQ(find_own_delivery(10), Delivery::kDelivered);
 }
 
 TEST_F(DeliveryTest, AnEpochIsSettledOnceNoActiveRouterIsPending) {

@@ -18,9 +18,10 @@ class ManifestChainTest : public RouterTest, public TaskExecutor {
                                                          : kCurrentRelease;
   }
 
-  void restart_router(int64_t time_ms) {
-    chain_ = &saved_chain_.emplace(kTiming, time_ms + 1, *disk_, *this);
-    start_router(time_ms, {});
+  void restart_router(int64_t time_ms, const StopRecord& previous_stop = {}) {
+    incarnation_ = time_ms + 1;
+    chain_ = &saved_chain_.emplace(kTiming, incarnation_, *disk_, *this);
+    start_router(time_ms, previous_stop);
     send_versions(time_ms + 20, {{1, kLowerHalf}});
     run_tick(time_ms + 30);
   }
@@ -46,6 +47,17 @@ class ManifestChainTest : public RouterTest, public TaskExecutor {
       }
     }
     return links;
+  }
+
+  // For each manifest: its last_unproven_epoch, or -1.
+  Numbers list_unproven_epochs() const {
+    Numbers epochs;
+    for (size_t index = 0; index < epochs_.size(); ++index) {
+      const pb::ChainLink link = get_manifest(index).link();
+      epochs.push_back(
+          link.has_last_unproven_epoch() ? static_cast<int64_t>(link.last_unproven_epoch()) : -1);
+    }
+    return epochs;
   }
 
   pb::Manifest parse_stored_manifest(size_t index) const {
@@ -90,6 +102,66 @@ TEST_F(ManifestChainTest, BeginsANewChainInAnEmptyOrDamagedDirectory) {
   restart_router(9000);
   run_tick(12'000);
   EXPECT_EQ(list_links(), (std::vector<Numbers>{{0, 1, -1}, {1, 5001, -1}, {2, 9001, -1}}));
+  EXPECT_EQ(list_unproven_epochs(), (Numbers{-1, -1, 2}));
+}
+
+TEST_F(ManifestChainTest, ProvesARestartWhoseChainFileAgreesWithTheStopRecord) {
+  stop_router(5000);
+  restart_router(6000, stop_record_);
+  run_tick(8000);
+  EXPECT_EQ(list_unproven_epochs(), (Numbers{-1, -1, -1}));
+}
+
+TEST_F(ManifestChainTest, LeavesTheEpochOfAStopUnprovenIfTheChainFileIsMissing) {
+  stop_router(5000);
+  disk_->remove_path("manifest-chain");
+  restart_router(6000, stop_record_);
+  run_tick(8000);
+  run_tick(12'000);
+  EXPECT_EQ(list_unproven_epochs(), (Numbers{-1, -1, 1, -1}));
+}
+
+TEST_F(ManifestChainTest, LeavesTheEpochOfAStopUnprovenIfTheChainFileIsStale) {
+  run_tick(4000);
+  is_disk_writable_ = false;
+  stop_router(5000);
+  restart_router(9000, stop_record_);
+  run_tick(12'000);
+  EXPECT_EQ(list_unproven_epochs(), (Numbers{-1, -1, 1}));
+}
+
+TEST_F(ManifestChainTest, RemembersATornChainFileAcrossAPowerLoss) {
+  run_tick(4000);
+  disk_->set_free_bytes(5);
+  stop_router(5000);
+  disk_->set_free_bytes(UINT64_MAX);
+  restart_router(5500);
+  lose_recovery_files();
+  restart_router(6000);
+  run_tick(8000);
+  EXPECT_EQ(list_unproven_epochs(), (Numbers{-1, -1, 1}));
+  EXPECT_EQ(get_manifest(2).link().chain_id(), 1);
+}
+
+TEST_F(ManifestChainTest, ProvesARecoveredEpochWithOneProcessDespiteATornChainFile) {
+  disk_->set_free_bytes(0);
+  run_tick(4000);
+  run_tick(4100);
+  restart_router(9000);
+  run_tick(12'000);
+  EXPECT_EQ(list_unproven_epochs(), (Numbers{-1, 0, -1}));
+}
+
+TEST_F(ManifestChainTest, SupersedesChainFilesThatItCannotList) {
+  stop_router(5000);
+  disk_->set_read_failure(MemoryDisk::ReadFailure::kMetadata);
+  restart_router(6000);
+  stop_router(7000);
+  disk_->set_read_failure(MemoryDisk::ReadFailure::kNone);
+  restart_router(7500);
+  run_tick(8000);
+  EXPECT_EQ(list_unproven_epochs(), (Numbers{-1, -1, 1, -1}));
+  EXPECT_EQ(get_manifest(3).link().chain_id(), 6001);
 }
 
 TEST_F(ManifestChainTest, ContinuesFromAClosedCheckpointThatTheDiskDoesNotKnow) {

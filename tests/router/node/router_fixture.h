@@ -81,7 +81,7 @@ class RouterTest : public testing::Test, public Transport {
     const RouterOptions options{
         .sampler = {.record_budget = record_budget_, .max_context_count = 2},
         .timing = kTiming,
-        .incarnation = kIncarnation,
+        .incarnation = incarnation_,
         .shards = kShardCount,
         .previous_stop = previous_stop,
         .recovery_directory = recovery_directory_.get_path(),
@@ -113,9 +113,9 @@ class RouterTest : public testing::Test, public Transport {
   size_t get_queued_bytes(NodeId /*destination*/) const override { return 0; }
 
   void send_versions(int64_t time_ms, const std::vector<Version>& versions,
-                     uint64_t incarnation = kIncarnation, Role role = Role::kController) {
+                     std::optional<uint64_t> incarnation = {}, Role role = Role::kController) {
     pb::Assignment assignment;
-    assignment.set_router_incarnation(incarnation);
+    assignment.set_router_incarnation(incarnation.value_or(incarnation_));
     assignment.set_deactivation_us(deactivation_ms_ * kMillisecondUs);
     assignment.mutable_hash_keys()->set_key_id(1);
     assignment.mutable_hash_keys()->MergeFrom(key_schedule_);
@@ -220,6 +220,7 @@ class RouterTest : public testing::Test, public Transport {
   Epoch first_pending_epoch_ = 0;
   StopRecord stop_record_;
   ManifestChain* chain_ = nullptr;
+  uint64_t incarnation_ = kIncarnation;
   std::optional<Router> router_;
 };
 
