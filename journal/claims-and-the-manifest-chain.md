@@ -103,6 +103,8 @@ recovery directory while the data directory is unwritable. An upgrade from 0.6.0
 Two more faults of this kind are fixed. A link that passed over a saved manifest fell back to the inference from upload order, which cannot see a lost manifest; the epoch is now lost.
 A router that could not list the directory numbered its files from 1, so the stale file won at the next start; numbers now begin at the incarnation.
 
+`router-stops` now corrupts or removes the chain file at a fifth of its stops. With the old rule in the collectors, 78 of the seeds 1 to 480 fail; with the new one, none.
+
 **Cost.** A router that stops while its disk is full has a permanent `no_manifest` gap from that epoch to its restart, even if it uploaded everything.
 
 **What leaves no evidence.** A data directory that is replaced or restored between two processes of one epoch looks like a first start or a reboot. So does one in which no file can be created, after a reboot
