@@ -110,6 +110,9 @@ def start_cluster(cleanup, directory, program):
     network.start_process("server", "server", *TRAFFIC_COMMAND, "serve", SERVER_ADDRESS)
     cluster = RestartableCluster(network, directory, EPOCH_SECONDS)
     cluster.write_inputs(list(ROUTER_IDS), [link[:2] for link in OSPF_LINKS])
+    # The default map names a scrubber, which release 0.6.0 refuses.
+    rows = ["interface,neighbor", *(f"to-{name},{name}" for name in ROUTER_IDS), "to-*,external"]
+    cluster.interfaces_option = cluster.write_input("interfaces", rows)
     hosts = ",".join([MANAGEMENT_ADDRESS] * 3)
     options = [f"--controllers={hosts}", f"--collectors={hosts}", f"--budget={RECORD_BUDGET}"]
     options += [f"--epoch-seconds={EPOCH_SECONDS}", f"--output={directory}/deployment"]
