@@ -17,9 +17,9 @@ class AvailableCoverageTest : public testing::Test, protected LineNetwork {
   }
 
   // Checks that the call computes no report.
-  nlohmann::json read_coverage() {
+  nlohmann::json read_coverage(const EpochRange& range = {kEpoch, kEpoch}) {
     const double report_count = get_report_count(reports);
-    const std::string text = coverage_.get_available_coverage({kEpoch, kEpoch}).json;
+    const std::string text = coverage_.get_available_coverage(range).json;
     EXPECT_EQ(get_report_count(reports), report_count);
     return nlohmann::json::parse(text);
   }
@@ -64,6 +64,34 @@ TEST_F(AvailableCoverageTest, KeepsTheEarlierBoundUntilALateManifestIsReported) 
   EXPECT_EQ(read_coverage()["is_final"], false);
   run_requested_reports();
   EXPECT_EQ(read_coverage()["min_listed_coverage"], 1);
+}
+
+TEST_F(AvailableCoverageTest, CachesNoBlockWithAnEarlierBound) {
+  const Epoch first = kEpoch / kBlockEpochCount * kBlockEpochCount;
+  const EpochRange block{first, first + kBlockEpochCount - 1};
+  now_us = kTiming.get_end_us(block.last + 1);
+  auto late_manifest = inputs.manifests.extract(1);
+  inputs.save_objects(store);
+  summaries.get_summary(kEpoch);
+  inputs.manifests.insert(std::move(late_manifest));
+  inputs.save_objects(store);
+  EXPECT_EQ(read_coverage(block)["gap_count"], 1);
+  run_requested_reports();
+  EXPECT_EQ(read_coverage(block)["gap_count"], 0);
+}
+
+TEST_F(AvailableCoverageTest, AnUnreportedManifestRevokesCompleteness) {
+  EXPECT_EQ(read_bound_after({kEpoch, ObjectKind::kManifest, 1, /*incarnation=*/99}), 1);
+  EXPECT_EQ(read_coverage()["is_complete"], false);
+  EXPECT_EQ(read_coverage()["is_final"], false);
+}
+
+TEST_F(AvailableCoverageTest, DropsTheBoundWhenAnotherShardHasLostRecords) {
+  inputs.save_objects(store);
+  summaries.get_summary(kEpoch);
+  EXPECT_NE(summaries.find_summary(kEpoch), nullptr);
+  periods.get_evidence().set_shard_incomplete(kEpoch, 1, true);
+  EXPECT_EQ(summaries.find_summary(kEpoch), nullptr);
 }
 
 TEST_F(AvailableCoverageTest, ReplacesTheSummaryOfAnEarlierRelease) {

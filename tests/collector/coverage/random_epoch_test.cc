@@ -161,6 +161,24 @@ class RandomEpoch {
   void check_late_manifest(double& evaluated_count, double& path_count) {
     EpochInputs early_inputs = inputs_;
     early_inputs.manifests.erase(draw_below(kRouterCount));
+    const PathTotals totals = check_revision(early_inputs);
+    evaluated_count += totals.evaluated_path_count;
+    path_count += totals.path_count;
+  }
+
+  // The earlier revision has only the first manifest of each restarted router.
+  void check_late_restart_manifests() {
+    EpochInputs early_inputs = inputs_;
+    auto& manifests = early_inputs.manifests;
+    manifests.erase(draw_below(kRouterCount));
+    for (RouterId router = 0; router < kRouterCount; ++router) {
+      if (manifests.count(router) > 1) manifests.erase(std::prev(manifests.upper_bound(router)));
+    }
+    check_revision(early_inputs);
+  }
+
+  // A revision of the report of `early_inputs` must equal a report without a predecessor.
+  PathTotals check_revision(const EpochInputs& early_inputs) const {
     const EpochSnapshot early_snapshot = early_inputs.make_snapshot();
     const EpochSnapshot snapshot = inputs_.make_snapshot();
     HistoryBuilder builder(inputs_.timing, topology_, is_edge_);
@@ -172,8 +190,7 @@ class RandomEpoch {
     const EpochReport revised(config, snapshot, history, nullptr, &early);
     EXPECT_EQ(revised.get_summary().SerializeAsString(),
               EpochReport(config, snapshot, history).get_summary().SerializeAsString());
-    evaluated_count += revised.get_paths().get_totals().evaluated_path_count;
-    path_count += revised.get_paths().get_totals().path_count;
+    return revised.get_paths().get_totals();
   }
 
   void check_selections() {
@@ -332,6 +349,13 @@ TEST(RandomEpochTest, ALateManifestRepeatsOnlyItsRoutersPaths) {
     RandomEpoch(seed, seed % 6).check_late_manifest(evaluated_count, path_count);
   }
   EXPECT_LT(evaluated_count, path_count / 2);  // A path has about two of the six routers.
+}
+
+TEST(RandomEpochTest, ARestartedRoutersSecondManifestRevisesItsPaths) {
+  for (uint32_t seed = 0; seed < 600 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    RandomEpoch(seed, seed % 6).check_late_restart_manifests();
+  }
 }
 
 TEST(RandomEpochTest, SelectsTheSamePathsAsAFilter) {
