@@ -102,8 +102,8 @@ every router is frozen. It only removes ranges from the oldest, so no router can
 | `mixed-faults`: the slowest of 340 link events, by run | 11.5, 8.6, 8.5 s | 4.5, 0.9, 1.5, 1.0 s |
 | The same: mean of the missing flows over its epochs | 7.7%, 6.8%, 7.3% | 8.2%, 9.7%, 6.4%, 8.1% |
 
-The last row is no better, and two of its epochs are worse in every run: 14% to 18% against 5%. The controller now answers a surge that 0.6.0 answers only at its end.
-Eight routers are cut off 3 s later, which freezes that plan, and the next surge enters beside them. Repairs that a router's restart undoes also cost extra records.
+The last row is no better, and two of its epochs are worse in every run: 14% to 18% against 5%. That depends on the plan in force when eight routers are cut off, and
+[disappears over other seeds and fault times](frozen-plan-variance.md). Repairs that a router's restart undoes also cost extra records.
 
 ## A shard without a quorum
 
