@@ -54,6 +54,8 @@ A clean `.ci/run` of release 0.6.0 took 26 minutes on 32 cores. Its 491 pytest c
 | Each simulation test is a process, and divides its seeds among threads | 79 s | 11 s | The longest one; under the sanitizers it had taken 388 s. |
 | Four shards per unit test program | 157 s | 83 s | All of CTest, on a loaded machine |
 
+A clean `.ci/run` with an empty compiler cache now takes 611 s on 32 idle cores, with 558 pytest cases. The sanitized tests are its longest part, at 217 s.
+
 The fixture `cluster` is now per module, so that a test's result does not depend on which modules its worker ran before. The suite passed at a load average of 300.
 
 Load exposed two tests that assumed an order which the product does not promise:

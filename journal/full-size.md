@@ -23,3 +23,74 @@ A link event got its version after 15 s in the median. By the report's estimate,
 1. Do the testbed's commands for several hosts work with real host names, clocks and round trips? Four small hosts answer that.
 2. Do all five promises hold at the design target, and where does an epoch's close spend its time once the report and the controller are redesigned?
    The routers' tables and encoders alone exceed one machine of 32 cores, so this needs the 36 hosts above.
+
+## Method
+
+`bench/collector/multiple_hosts/run DIRECTORY prepare --hosts hosts.csv --epochs 6 --seed SEED --partition-epoch 4 --prepare-option=--external-partitions` wrote each
+run: a hierarchy with bursts and drift, about 173 link events (a change and its end are two) and six threefold surges. One site's servers were cut off for 40 s, from 4 s
+before the end of epoch 4. Epoch 6 had 30 s of a flood of 1 million flows/s from all ingresses. The oracle checked one flow in 64. This is another network than that of the
+starting point, with about a fifth fewer records, so the two are not a controlled comparison. Each run cost about 45 core-hours, and had other hosts.
+
+| Run | Commit | Seed | Verdict | Client's report: without a fault; with the cut | Version sent after its detection: median, worst | Missing, epochs 1 to 5 |
+|---|---|--:|---|--:|--:|--:|
+| 1 | 03ef2c0a, with the first additive report | 12084 | None: the observer's result was not fetched | 4.5 to 5.8 s; 8.7 s | 1 to 9 s; 30 s | 36% to 44% |
+| 2 | dbf43c9a, with the parallel planner and the new controller | 12084 | All five promises held | 3.7 to 5.0 s; 6.2 s | 0.86 s, 5.4 s | 35% to 37% |
+| 3 | 59401f70 | 26491, drawn last | All five promises held | 5.2 to 7.2 s; 10.1 s | 1.13 s, 5.1 s | 39% to 40% |
+
+In run 1, three collectors filled their 8 GiB disks, because the default size limit left less than one epoch free. It now leaves two. In run 3, two controllers were
+restarted in the first seconds, so that the leader was in the site that was cut off.
+
+## Where the time goes
+
+Seconds after the epoch's end, when half, 90% and all of the nodes had finished. In epoch 4, the four collectors that were cut off finish after their return.
+
+| Phase | Run 3, epoch 3 | Run 3, epoch 4 | Run 2, epoch 3 | Run 2, epoch 4 |
+|---|--:|--:|--:|--:|
+| Encoded | 0.5, 0.7, 1.2 | 0.5, 0.6, 1.4 | 0.5, 0.6, 1.2 | 0.5, 0.5, 1.1 |
+| Saved | 2.7, 3.6, 4.2 | 3.8, 4.6, 8.8 | 1.6, 1.9, 3.0 | 2.4, 2.6, 4.8 |
+| Merged, repeats included | 6.8, 10.1, 12.7 | 11.8, 47.8, 49.5 | 5.4, 6.5, 6.6 | 6.9, 43.0, 46.5 |
+| Reported | 5.6, 8.0, 8.9 | 10.9, 45.7, 46.6 | 5.5, 6.1, 6.2 | 6.8, 42.1, 45.6 |
+| A client's complete report; its first search | 5.2; 8.4 | 10.1; 14.2 | 4.4; 6.0 | 6.2; 6.9 |
+
+**The limit is about 2.0 s:** 0.15 s to encode the first batch, 690 MB per replica at 420 MB/s, and three round trips. That rate is the starting point's; plain TCP was not
+measured again. The report at 90% of the collectors is three to four times the limit.
+
+| Run 3, epoch 3 | Hosts | Computing | Replay, other roles | Sending, kernel | On disk | Withheld by the hypervisor | Waiting | For |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| Until 90% were encoded, at 0.7 s | Routers | 68% | 12% | 7% | 0% | 9% | 4% | Nothing: 42 routers share 8 cores |
+| Until 90% were saved, at 3.6 s | Routers | 15% | 18% | 5% | 0% | 11% | 51% | Acknowledgements |
+| | Collectors | 24% | 2% | 11% | 2% | 19% | 42% | Batches, at 173 MB/s |
+| Until the last was saved, at 4.2 s | Collectors | 30% | 3% | 5% | 0% | 12% | 50% | The last routers |
+| Until 90% had reported, at 8.0 s | Collectors | 64% | 2% | 2% | 0% | 8% | 23% | Nothing; the early ones had finished |
+
+- **The merge is now the last phase.** It begins only when the uploads end, and shares the cores with the report. A replica used 38 CPU seconds from the epoch's end to the
+  last merge (25 in run 2), and 83 per epoch in all, with indexing. Merging while batches arrive is the next step.
+- **The upload leaves the hosts half idle.** Its window needs several round trips per table. Run 3 received at half the rate of run 2, and the hypervisor withheld twice as much.
+- **The last encoder and the last merge were slower machines,** with 31% and 22% of their cores withheld. The last reporter shared its host with the leader. The last router to be saved
+  was on a host that mostly waited; why is still unknown. With the site cut off, it ended 4.2 s after the 90%, and the report waits for it.
+- **A version** took 0.69 s to solve and 0.44 s to commit and save, in the median. From the link event itself, with the feed's delay, it took 2.5 s, and 9.0 s at worst.
+- **After the cut,** a new leader resent the active versions within 3.0 s, but its first own version took about 6.8 s. Its first search alone took 2.6 s.
+- **The testbed** started within 14 s, lagged by up to 4.5 s on the slowest host, and had its verdict 86 s after the last epoch.
+
+## The missing flows are mostly the network's
+
+These runs saved 101 to 114 million records, not the 150 million that the tables hold. The generator's skew concentrates the flows on a few hundred routers, and the others' tables
+lie on no path that needs them. For the network of run 2, `plan` bounds the total at 79%, and reaches 64%, or 66% with `--min-coverage-cap 0` and 64% with `--allow-overlap`.
+The cluster held 63% to 65%, and recording only at the ingress would hold 57%. But its worst listed path had 0 to 0.18, against the plan's 0.35.
+
+## Suvara's size
+
+400 routers, 6 million flows and 60,000 records per router in each of three 30 s epochs, eight link changes and three surges, seed 2094, without the traffic keys that 0.6.0 lacks.
+Three alternating runs on 32 idle cores kept all promises.
+
+| | 0.6.0 | 48d39428 |
+|---|--:|--:|
+| Flows missing from the worst epoch | 4.0% to 4.5% | 4.1% to 4.2% |
+| Bytes missing | 2.1% | 2.7% to 3.8% |
+| Worst steady path, epochs 2 and 3 | 0 to 0.66 | 0.71 to 0.78 |
+| Extra records, epochs 2 and 3 | 2.8% to 8.7% | 1.0% to 1.6% |
+| Complete report; first search | 1.0 to 1.3 s; 1.1 to 1.8 s | 1.0 to 1.2 s; 1.1 to 1.4 s |
+| CPU seconds of the collectors; the controllers; the routers | 154 to 173; 93 to 101; 210 to 231 | 126 to 137; 205 to 219; 233 to 266 |
+
+The main number is unchanged, and the worst path is better, partly because its bound is tighter. More bytes are missing, and epochs 2 and 3 miss about 0.5 points more flows. A likely
+cause is that the controller now reaches the plan for the worst path, whose unassigned ranges lose large flows too; that was not checked.
