@@ -64,3 +64,6 @@ Load exposed two tests that assumed an order which the product does not promise:
 |---|---|---|
 | `CancellingARequestCancelsItsHandler` hung. | A client races its collectors, and gives the first a head start of 20 ms. The second won, so the awaited handler never ran. | Both servers have the handler. A test of aborted streams had the same assumption. |
 | `test_shard_addition` compared unequal answers. | Unordered groups came in another order, which moves a JSON comma to another line. | It compares the rows without that comma. |
+
+`LivePorts.FramesThatXdpTakesAreAGap` failed once the four shards of its program competed for the kernel's netlink lock. It needs two samples of the interface counters that are 50 ms
+apart, and counted its wait from before the first, slow one. It now waits from that sample's end. With 24 copies on four cores, 117 of 192 runs failed before, and none after.

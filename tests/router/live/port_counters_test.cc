@@ -29,7 +29,11 @@ class LivePorts : public LiveSource {
     return gap_us;
   }
 
-  void wait_for_second_sample() { read_totals(read_clock_us() + 3 * kMaxSoftwareCounterDelayUs); }
+  // The delay counts from the first sample's end, which waits for the kernel's global netlink lock.
+  void wait_for_second_sample() {
+    read_totals();
+    read_totals(read_clock_us() + 3 * kMaxSoftwareCounterDelayUs);
+  }
 };
 
 INSTANTIATE_TEST_SUITE_P(, LivePorts, testing::Bool(), name_delivery_mode);
