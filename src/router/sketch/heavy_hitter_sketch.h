@@ -1,0 +1,146 @@
+#pragma once
+
+#include <algorithm>
+#include <array>
+#include <bit>
+#include <cstdint>
+#include <cstring>
+
+#include "router/memory/zeroed_array.h"
+
+namespace flowstitch::router {
+
+// Finds the keys with the greatest total weights in fixed memory: the Space-Saving algorithm in
+// each bucket of an 8-way set-associative table. A key without an entry takes the lightest one of
+// its bucket, and inherits its weight but not its Value. With E = get_max_unlisted_weight():
+//
+// - A Value has only what was added for its key, so counters in it are lower bounds. They lack
+//   additions of a total weight of at most E.
+// - An entry's weight is an upper bound for its key, and a key without an entry has at most E.
+// - E is at most 1/8 of the heaviest bucket's weight, so about the total weight over the capacity.
+//
+// Only the constructor allocates. Weights saturate at kMaxWeight.
+template <typename Key, typename Value>
+class HeavyHitterSketch {
+ public:
+  static constexpr size_t kWayCount = 8;
+  static constexpr uint32_t kMaxWeight = (uint32_t{1} << 27) - 1;
+
+  // `capacity` is rounded up to a power of two.
+  explicit HeavyHitterSketch(size_t capacity)
+      : buckets_(std::bit_ceil(std::max(capacity, kWayCount)) / kWayCount),
+        entries_(buckets_.size() * kWayCount) {}
+
+  // In all methods, `hash` must be a uniform function of `key`.
+  [[gnu::always_inline]] void prefetch(uint64_t hash) const {
+    __builtin_prefetch(&buckets_[get_bucket_index(hash)]);
+  }
+
+  // Returns the key's Value, which is value-initialized if the key had no entry.
+  [[gnu::always_inline]] Value& add_weight(const Key& key, uint64_t hash, uint32_t weight) {
+    const size_t index = find_or_insert_entry(key, hash);
+    uint32_t& state = get_state(index);
+    state += std::min(weight, kMaxWeight - (state & kMaxWeight));
+    return entries_[index].value;
+  }
+
+  // Null if the key has no entry.
+  const Value* find(const Key& key, uint64_t hash) const {
+    const size_t index = find_tag(hash);
+    return index != kNoEntry && has_key(index, key) ? &entries_[index].value : nullptr;
+  }
+
+  // Keeps an entry for `key` until clear(). Does nothing if half of its bucket is pinned already,
+  // so pins at most double E.
+  void pin_key(const Key& key, uint64_t hash) {
+    const auto& states = buckets_[get_bucket_index(hash)].states;
+    const size_t pinned_count =
+        std::ranges::count_if(states, [](uint32_t state) { return state >= kPinnedFlag; });
+    if (pinned_count < kWayCount / 2) get_state(find_or_insert_entry(key, hash)) |= kPinnedFlag;
+  }
+
+  // Calls visit(const Key&, const Value&, uint32_t weight, bool is_pinned) for each entry.
+  template <typename Visitor>
+  void visit_entries(Visitor visit) const {
+    for (size_t index = 0; index < entries_.size(); ++index) {
+      const uint32_t state = buckets_[index / kWayCount].states[index % kWayCount];
+      if (state == 0) continue;
+      visit(entries_[index].key, entries_[index].value, state & kMaxWeight, state >= kPinnedFlag);
+    }
+  }
+
+  // The greatest weight that an entry had when it was replaced. 0 means that all counts are exact.
+  uint32_t get_max_unlisted_weight() const { return max_unlisted_weight_; }
+
+  void clear() {
+    std::fill(buckets_.begin(), buckets_.end(), Bucket{});
+    max_unlisted_weight_ = 0;
+  }
+
+ private:
+  static constexpr size_t kNoEntry = SIZE_MAX;
+  static constexpr uint32_t kPinnedFlag = kMaxWeight + 1;
+  static constexpr size_t kCacheLineSize = 64;
+
+  struct alignas(kCacheLineSize) Bucket {
+    std::array<uint32_t, kWayCount> tags;    // 0 for an unused way.
+    std::array<uint32_t, kWayCount> states;  // The weight, and kPinnedFlag.
+  };
+
+  struct Entry {
+    Key key;
+    Value value;
+  };
+
+  using Lanes [[gnu::vector_size(16)]] = int32_t;
+  using Halves = std::array<Lanes, 2>;
+
+  static uint32_t get_tag(uint64_t hash) { return static_cast<uint32_t>(hash >> 32) | 1; }
+  size_t get_bucket_index(uint64_t hash) const { return hash & (buckets_.size() - 1); }
+  uint32_t& get_state(size_t index) {
+    return buckets_[index / kWayCount].states[index % kWayCount];
+  }
+  bool has_key(size_t index, const Key& key) const {
+    static_assert(std::has_unique_object_representations_v<Key>);
+    return memcmp(&entries_[index].key, &key, sizeof(Key)) == 0;
+  }
+
+  // At most one way of a bucket has a given tag.
+  [[gnu::always_inline]] size_t find_tag(uint64_t hash) const {
+    const size_t bucket_index = get_bucket_index(hash);
+    const auto tags = std::bit_cast<Halves>(buckets_[bucket_index].tags);
+    const auto tag = static_cast<int32_t>(get_tag(hash));
+    const Lanes numbers =
+        ((tags[0] == tag) & Lanes{1, 2, 3, 4}) | ((tags[1] == tag) & Lanes{5, 6, 7, 8});
+    const auto words = std::bit_cast<std::array<uint64_t, 2>>(numbers);
+    const uint64_t word = words[0] | words[1];
+    const auto way_number = static_cast<uint32_t>(word | word >> 32);
+    return way_number == 0 ? kNoEntry : bucket_index * kWayCount + way_number - 1;
+  }
+
+  [[gnu::always_inline]] size_t find_lightest_entry(size_t bucket_index) const {
+    uint32_t least = UINT32_MAX;
+#pragma GCC unroll 8
+    for (uint32_t way = 0; way < kWayCount; ++way) {
+      least = std::min<uint32_t>(least, buckets_[bucket_index].states[way] * kWayCount + way);
+    }
+    return bucket_index * kWayCount + least % kWayCount;
+  }
+
+  [[gnu::always_inline]] size_t find_or_insert_entry(const Key& key, uint64_t hash) {
+    size_t index = find_tag(hash);
+    if (index != kNoEntry && has_key(index, key)) return index;
+    if (index == kNoEntry) index = find_lightest_entry(get_bucket_index(hash));
+    buckets_[index / kWayCount].tags[index % kWayCount] = get_tag(hash);
+    max_unlisted_weight_ = std::max(max_unlisted_weight_, get_state(index) &= kMaxWeight);
+    entries_[index].key = key;
+    entries_[index].value = {};
+    return index;
+  }
+
+  ZeroedArray<Bucket> buckets_;
+  ZeroedArray<Entry> entries_;
+  uint32_t max_unlisted_weight_ = 0;
+};
+
+}  // namespace flowstitch::router
