@@ -21,6 +21,7 @@ enum class Channel : uint8_t {
   kRevision = 7,     // Between any node and a collector, for revisions of the deployment.
   kTimeline = 8,     // Router or collector to collector.
   kClock = 9,        // Between any node and a collector.
+  kTop = 10,         // Between a collector and an edge router, for the live view.
 };
 
 struct Message {
