@@ -4,22 +4,17 @@
 #include "common/batch/byte_io.h"
 #include "tests/simulation/cluster.h"
 #include "tests/simulation/fiber_store.h"
+#include "tests/support/forwarding_disk.h"
 
 namespace flowstitch::simulation {
 namespace {
 
 // Tells the checker of each object that a sync makes durable, and of each deleted epoch.
-class ObservedDisk final : public Disk {
+class ObservedDisk final : public ForwardingDisk {
  public:
-  ObservedDisk(Cluster& cluster, Host& host) : cluster_(cluster), host_(host) {}
+  ObservedDisk(Cluster& cluster, Host& host)
+      : ForwardingDisk(host.disk), cluster_(cluster), host_(host) {}
 
-  std::vector<std::string> list_directory(const std::string& path) override {
-    return host_.disk.list_directory(path);
-  }
-  uint64_t get_used_bytes(const std::string& path) override {
-    return host_.disk.get_used_bytes(path);
-  }
-  SharedBytes map_file(const std::string& path) override { return host_.disk.map_file(path); }
   void remove_path(const std::string& path) override {
     const Epoch epoch = std::strtoull(path.substr(path.rfind('/') + 1).c_str(), nullptr, 10);
     if (path == collector::get_epoch_directory(epoch)) {
@@ -28,9 +23,6 @@ class ObservedDisk final : public Disk {
                             observed_sizes_.lower_bound(path + '0'));
     }
     host_.disk.remove_path(path);
-  }
-  void append_to_file(const std::string& path, std::span<const std::string_view> parts) override {
-    host_.disk.append_to_file(path, parts);
   }
 
   void sync_file(const std::string& path) override {

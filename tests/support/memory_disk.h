@@ -1,6 +1,7 @@
 #pragma once
 
 #include <algorithm>
+#include <array>
 #include <functional>
 #include <map>
 #include <ranges>
@@ -51,6 +52,30 @@ class MemoryDisk final : public Disk {
     if (is_full) throw Error("cannot write {}: the disk is full", path);
   }
 
+  std::string read_at(const std::string& path, uint64_t offset, size_t size) override {
+    const SharedBytes content = map_file(path);
+    return std::string(content.view().substr(std::min<uint64_t>(offset, content.size()), size));
+  }
+
+  // A power loss can lose all that follows `offset`, unless those bytes had been synced.
+  void write_at(const std::string& path, uint64_t offset, std::string_view written) override {
+    const uint64_t size = files_[path].content.size();
+    const std::string padding(std::max<uint64_t>(size, offset + written.size()) - size, '\0');
+    append_to_file(path, std::array<std::string_view, 1>{padding});
+    std::string content(files_[path].content.view());
+    files_[path].content = SharedBytes(std::move(content.replace(offset, written.size(), written)));
+  }
+
+  // The two names do not share later changes.
+  void link_file(const std::string& path, const std::string& new_path) override {
+    if (files_.contains(new_path)) throw Error("cannot link {}: {} exists", path, new_path);
+    files_[new_path] = {get_file(path).content, get_file(path).synced_size};
+  }
+
+  std::shared_ptr<void> try_lock_directory(const std::string& /*directory*/) override {
+    return has_foreign_lock_ ? nullptr : std::make_shared<char>();
+  }
+
   void sync_file(const std::string& path) override {
     if (has_sync_failure_) throw Error("cannot sync {}: input/output error", path);
     File& file = get_file(path);
@@ -65,6 +90,7 @@ class MemoryDisk final : public Disk {
     files_.erase(path);
   }
 
+  void set_foreign_lock(bool has_lock) { has_foreign_lock_ = has_lock; }
   void set_free_bytes(uint64_t free_bytes) { free_bytes_ = free_bytes; }
   void set_sync_failure(bool has_failure) { has_sync_failure_ = has_failure; }
   // Applies to the paths that begin with `path_prefix` and end with `path_suffix`.
@@ -131,6 +157,7 @@ class MemoryDisk final : public Disk {
   Files files_;
   uint64_t free_bytes_ = UINT64_MAX;
   bool has_sync_failure_ = false;
+  bool has_foreign_lock_ = false;
   ReadFailure read_failure_ = ReadFailure::kNone;
   std::string unreadable_prefix_;
   std::string unreadable_suffix_;

@@ -30,6 +30,17 @@ class StoreView final : public ObjectStore {
   }
   void write_quorum(const StoredObject& object) override { store_.write_quorum(object); }
   void report_corruption(const ObjectId& id) override { store_.report_corruption(id); }
+  EpochSnapshotPointer load_batches(const EpochSnapshotPointer& snapshot) override {
+    return store_.load_batches(snapshot);
+  }
+  // Runs hold only correctly dated records.
+  std::vector<std::string> list_saved_runs(Epoch first, Epoch last) override {
+    return dating_ == Dating::kCorrect ? store_.list_saved_runs(first, last)
+                                       : std::vector<std::string>();
+  }
+  bool repair_run_page(const std::string& path, uint64_t page_index) override {
+    return store_.repair_run_page(path, page_index);
+  }
   std::string get_cache_directory(Epoch epoch) override;
   std::string get_cache_path(Epoch epoch) override;
 

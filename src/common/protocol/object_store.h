@@ -26,7 +26,8 @@ struct EpochSnapshot {
   Epoch epoch = 0;
   uint64_t digest = 0;
   // Sorted by id. A batch is an 8-byte aligned file mapping, whose sections BatchReader verifies.
-  // Any other content is a verified copy in memory.
+  // It is empty if a run has replaced the batch; see ObjectStore::load_batches. Any other content
+  // is a verified copy in memory.
   std::vector<StoredObject> objects;
 
   size_t count_copied_bytes() const {
@@ -104,6 +105,22 @@ class ObjectStore {
 
   // Reports that the content of `id` failed a checksum, so that it is restored from a peer.
   virtual void report_corruption(const ObjectId& id) = 0;
+
+  // `snapshot`, which may be null, with the content of the batches that a run has replaced. They
+  // have their original records and row order. That costs a scan of the run unless a recent call
+  // has restored the epoch. Throws UnavailableError.
+  virtual EpochSnapshotPointer load_batches(const EpochSnapshotPointer& snapshot) {
+    return snapshot;
+  }
+
+  // The paths of the saved runs that overlap [first, last]. Opens no file. One hour may have two
+  // runs, and a run may be deleted at any time, after which another call lists its successor.
+  virtual std::vector<std::string> list_saved_runs(Epoch /*first*/, Epoch /*last*/) { return {}; }
+  // Has a page of a saved run restored from a peer, and waits a few seconds for that. Returns true
+  // if the page is intact now.
+  virtual bool repair_run_page(const std::string& /*path*/, uint64_t /*page_index*/) {
+    return false;
+  }
 
   // An existing directory for files that can be recomputed from the objects of `epoch`.
   // Retention counts its size and deletes it with the epoch.

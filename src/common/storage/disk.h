@@ -30,6 +30,15 @@ class Disk {
   virtual SharedBytes map_file(const std::string& path) = 0;
   // Creates the file and its directories if necessary. A failure may leave a part appended.
   virtual void append_to_file(const std::string& path, std::span<const std::string_view> parts) = 0;
+  // Up to `size` bytes from `offset`; fewer at the end of the file.
+  virtual std::string read_at(const std::string& path, uint64_t offset, size_t size) = 0;
+  // Like append_to_file, but overwrites or extends the file at `offset`. A hole reads as zeros.
+  virtual void write_at(const std::string& path, uint64_t offset, std::string_view content) = 0;
+  // Gives the file `path` the further name `new_path`, which must not exist.
+  virtual void link_file(const std::string& path, const std::string& new_path) = 0;
+  // Holds an exclusive flock on `directory` until the result is destroyed. Null if another process
+  // holds a lock on it.
+  virtual std::shared_ptr<void> try_lock_directory(const std::string& directory) = 0;
   // Makes the file's content and its directory entries durable.
   virtual void sync_file(const std::string& path) = 0;
   // Removes a file or a directory tree, if it exists.

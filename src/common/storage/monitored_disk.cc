@@ -53,6 +53,26 @@ void MonitoredDisk::append_to_file(const std::string& path,
   disk_->append_to_file(path, parts);
 }
 
+std::string MonitoredDisk::read_at(const std::string& path, uint64_t offset, size_t size) {
+  const CallRegistration registration(*this, path);
+  return disk_->read_at(path, offset, size);
+}
+
+void MonitoredDisk::write_at(const std::string& path, uint64_t offset, std::string_view content) {
+  const CallRegistration registration(*this, path);
+  disk_->write_at(path, offset, content);
+}
+
+void MonitoredDisk::link_file(const std::string& path, const std::string& new_path) {
+  const CallRegistration registration(*this, new_path);
+  disk_->link_file(path, new_path);
+}
+
+std::shared_ptr<void> MonitoredDisk::try_lock_directory(const std::string& directory) {
+  const CallRegistration registration(*this, directory);
+  return disk_->try_lock_directory(directory);
+}
+
 void MonitoredDisk::sync_file(const std::string& path) {
   const CallRegistration registration(*this, path);
   disk_->sync_file(path);

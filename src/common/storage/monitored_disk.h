@@ -31,6 +31,10 @@ class MonitoredDisk final : public Disk {
   DiskUsage measure_usage(const std::string& path) override;
   SharedBytes map_file(const std::string& path) override;
   void append_to_file(const std::string& path, std::span<const std::string_view> parts) override;
+  std::string read_at(const std::string& path, uint64_t offset, size_t size) override;
+  void write_at(const std::string& path, uint64_t offset, std::string_view content) override;
+  void link_file(const std::string& path, const std::string& new_path) override;
+  std::shared_ptr<void> try_lock_directory(const std::string& directory) override;
   void sync_file(const std::string& path) override;
   void remove_path(const std::string& path) override;
 

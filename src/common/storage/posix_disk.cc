@@ -43,7 +43,7 @@ class PosixDisk final : public Disk {
       unsynced_ancestors_.push_back(entry / "..");
     }
     create_directory_tree(root_);
-    std::optional<FileDescriptor> lock = try_lock_directory(directory);
+    std::optional<FileDescriptor> lock = flowstitch::try_lock_directory(directory);
     if (!lock) throw InputError("another process uses the data directory {}", directory);
     lock_ = std::move(*lock);
   }
@@ -89,24 +89,39 @@ class PosixDisk final : public Disk {
   }
 
   void append_to_file(const std::string& path, std::span<const std::string_view> parts) override {
-    if (access((root_ / path).c_str(), F_OK) != 0) {
-      create_directory_tree((root_ / path).parent_path());
-      const std::lock_guard lock(mutex_);
-      linked_paths_.clear();
+    write_parts(path, open_for_writing(path, O_APPEND), parts);
+  }
+
+  std::string read_at(const std::string& path, uint64_t offset, size_t size) override {
+    const FileDescriptor file = open_file(root_ / path, O_RDONLY);
+    std::string content(size, '\0');
+    for (size_t position = 0; position < size;) {
+      const ssize_t read_bytes = TEMP_FAILURE_RETRY(pread(
+          file.get(), &content[position], size - position, static_cast<off_t>(offset + position)));
+      check_result(read_bytes >= 0, "read", root_ / path);
+      position += read_bytes;
+      if (read_bytes == 0) size = position;
     }
-    const FileDescriptor file = open_file(root_ / path, O_WRONLY | O_CREAT | O_APPEND);
-    for (std::string_view part : parts) {
-      while (!part.empty()) {
-        const ssize_t written_bytes =
-            TEMP_FAILURE_RETRY(write(file.get(), part.data(), part.size()));
-        check_result(written_bytes >= 0, "write", root_ / path);
-        part.remove_prefix(written_bytes);
-      }
-    }
-    // NFS may report a write error only to the first close, and `file` discards the result of its
-    // own.
-    const int duplicate = fcntl(file.get(), F_DUPFD_CLOEXEC, 0);
-    check_result(duplicate >= 0 && close(duplicate) == 0, "write", root_ / path);
+    content.resize(size);
+    return content;
+  }
+
+  void write_at(const std::string& path, uint64_t offset, std::string_view content) override {
+    const FileDescriptor file = open_for_writing(path, 0);
+    check_result(lseek(file.get(), static_cast<off_t>(offset), SEEK_SET) >= 0, "write",
+                 root_ / path);
+    write_parts(path, file, {&content, 1});
+  }
+
+  void link_file(const std::string& path, const std::string& new_path) override {
+    prepare_new_file(new_path);
+    check_result(link((root_ / path).c_str(), (root_ / new_path).c_str()) == 0, "link",
+                 root_ / path);
+  }
+
+  std::shared_ptr<void> try_lock_directory(const std::string& directory) override {
+    std::optional<FileDescriptor> lock = flowstitch::try_lock_directory(root_ / directory);
+    return lock ? std::make_shared<FileDescriptor>(*std::move(lock)) : nullptr;
   }
 
   // Since Linux 4.17, fsync on a new descriptor reports a writeback error that nobody has seen.
@@ -129,6 +144,33 @@ class PosixDisk final : public Disk {
   }
 
  private:
+  void prepare_new_file(const std::string& path) {
+    create_directory_tree((root_ / path).parent_path());
+    const std::lock_guard lock(mutex_);
+    linked_paths_.clear();
+  }
+
+  FileDescriptor open_for_writing(const std::string& path, int flags) {
+    if (access((root_ / path).c_str(), F_OK) != 0) prepare_new_file(path);
+    return open_file(root_ / path, O_WRONLY | O_CREAT | flags);
+  }
+
+  void write_parts(const std::string& path, const FileDescriptor& file,
+                   std::span<const std::string_view> parts) const {
+    for (std::string_view part : parts) {
+      while (!part.empty()) {
+        const ssize_t written_bytes =
+            TEMP_FAILURE_RETRY(write(file.get(), part.data(), part.size()));
+        check_result(written_bytes >= 0, "write", root_ / path);
+        part.remove_prefix(written_bytes);
+      }
+    }
+    // NFS may report a write error only to the first close, and `file` discards the result of its
+    // own.
+    const int duplicate = fcntl(file.get(), F_DUPFD_CLOEXEC, 0);
+    check_result(duplicate >= 0 && close(duplicate) == 0, "write", root_ / path);
+  }
+
   // After a failed writeback Linux keeps the pages cached and marks them clean. They are evicted,
   // so that a later process verifies what the disk holds.
   static void sync_path(const fs::path& path) {

@@ -1,4 +1,5 @@
 #include "tests/collector/replication/test_shard.h"
+#include "tests/support/forwarding_disk.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -151,28 +152,16 @@ TEST_F(RetentionTest, AWriteFailsIfItsOnlyCopyIsDeletedMeanwhile) {
 }
 
 // Stops working at its first deletion of an epoch, just after that has taken effect.
-class DiskThatFailsAtDeletion final : public Disk {
+class DiskThatFailsAtDeletion final : public ForwardingDisk {
  public:
   struct PowerLoss {};
 
-  explicit DiskThatFailsAtDeletion(MemoryDisk& disk) : disk_(disk) {}
+  using ForwardingDisk::ForwardingDisk;
 
-  std::vector<std::string> list_directory(const std::string& path) override {
-    return disk_.list_directory(path);
-  }
-  uint64_t get_used_bytes(const std::string& path) override { return disk_.get_used_bytes(path); }
-  SharedBytes map_file(const std::string& path) override { return disk_.map_file(path); }
-  void append_to_file(const std::string& path, std::span<const std::string_view> parts) override {
-    disk_.append_to_file(path, parts);
-  }
-  void sync_file(const std::string& path) override { disk_.sync_file(path); }
   void remove_path(const std::string& path) override {
-    disk_.remove_path(path);
+    ForwardingDisk::remove_path(path);
     if (path.starts_with("epochs/")) throw PowerLoss();
   }
-
- private:
-  MemoryDisk& disk_;
 };
 
 TEST_F(RetentionTest, ADeletionThatAPowerLossInterruptsIsCompleted) {

@@ -65,6 +65,29 @@ TEST(PosixDiskTest, SyncsBelowNewAncestorDirectories) {
   EXPECT_NO_THROW(disk->sync_file("file"));
 }
 
+TEST(PosixDiskTest, ReadsAndWritesAtOffsetsThroughEitherName) {
+  const TemporaryDirectory directory;
+  const auto disk = open_disk(directory.get_path());
+  disk->write_at("first/file", 2, "cdef");
+  disk->link_file("first/file", "second/file");
+  EXPECT_THROW(disk->link_file("first/file", "second/file"), Error);
+  disk->write_at("first/file", 3, "D");
+  disk->remove_path("first");
+  EXPECT_EQ(disk->read_at("second/file", 1, 100), std::string("\0cDef", 5));
+  EXPECT_EQ(disk->read_at("second/file", 100, 1), "");
+}
+
+TEST(PosixDiskTest, LocksASubdirectoryUntilTheResultIsDestroyed) {
+  const TemporaryDirectory directory;
+  const auto disk = open_disk(directory.get_path());
+  disk->append_to_file("epochs/file", {});
+  std::shared_ptr<void> lock = disk->try_lock_directory("epochs");
+  EXPECT_NE(lock, nullptr);
+  EXPECT_EQ(disk->try_lock_directory("epochs"), nullptr);
+  lock.reset();
+  EXPECT_NE(disk->try_lock_directory("epochs"), nullptr);
+}
+
 TEST(PosixDiskTest, DirectoryHasOneUserAtATime) {
   const TemporaryDirectory directory;
   auto disk = open_disk(directory.get_path());
