@@ -57,11 +57,14 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedEpoch, reports, queryable_us, min_ste
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedVersion, link_event_count, cause, send_us, timeline_json)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedBatchId, epoch_index, router, name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Observations, epochs, versions, saved_record_counts)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowLoss, flow_count, missing_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowCounts, true_flow_count, missing_flow_count,
                                    flood_flow_count, missing_flood_flow_count, merged_flow_count,
                                    record_count, displacing_record_count, rerouted_record_count,
                                    true_byte_count, reentering_byte_count, merged_byte_count,
-                                   down_router_flow_count, record_counts, ingress_flow_counts)
+                                   down_router_flow_count, record_counts, ingress_flow_counts,
+                                   victim_flows, bystander_flows_by_ingress,
+                                   bystander_flows_by_egress)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartResult::EpochResult, counts, missing_flow_ids)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PartResult, epochs, merge_loss_byte_count, violations)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RoleUsage, cpu_seconds, total_resident_bytes, max_resident_bytes,

@@ -133,6 +133,23 @@ double find_max_surge_factor(const Scenario& scenario, size_t epoch_index) {
   return factor;
 }
 
+OrderedJson describe_flows_beside_floods(const Scenario& scenario, const FlowCounts& counts) {
+  const auto describe_loss = [](const FlowLoss& loss) {
+    return OrderedJson{{"flow_count", loss.flow_count}, {"missing_flow_count", loss.missing_count}};
+  };
+  const auto describe_routers = [&](std::span<const FlowLoss> losses) {
+    OrderedJson routers = OrderedJson::object();
+    for (size_t router = 0; router < losses.size(); ++router) {
+      if (losses[router].flow_count > 0)
+        routers[scenario.topology.router_names[router]] = describe_loss(losses[router]);
+    }
+    return routers;
+  };
+  return {{"victim_flows", describe_loss(counts.victim_flows)},
+          {"bystander_flows_by_ingress", describe_routers(counts.bystander_flows_by_ingress)},
+          {"bystander_flows_by_egress", describe_routers(counts.bystander_flows_by_egress)}};
+}
+
 OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, size_t index) {
   const int64_t start_us = summary.start_us + scenario.get_epoch_span(index).begin_us;
   const EpochDelays delays = compute_delays(scenario, summary.observations, index);
@@ -153,6 +170,7 @@ OrderedJson describe_epoch(const Scenario& scenario, const RunSummary& summary, 
                   {"missing_flow_count", counts.missing_flow_count},
                   {"flood_flow_count", counts.flood_flow_count},
                   {"missing_flood_flow_count", counts.missing_flood_flow_count}});
+    if (!scenario.floods.empty()) epoch.update(describe_flows_beside_floods(scenario, counts));
   }
   if (summary.verdict.is_complete) {
     epoch.update(describe_verdict(scenario, summary.verdict.epochs[index]));

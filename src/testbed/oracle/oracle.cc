@@ -29,7 +29,8 @@ void run_epoch_tasks(const GroundTruth& truth, const OracleOptions& options,
             [&](size_t index, size_t /*thread_index*/) { run_task(index); });
 }
 
-void add_router_counts(std::vector<uint64_t>& totals, std::span<const uint64_t> counts) {
+template <typename Count>
+void add_router_counts(std::vector<Count>& totals, const std::vector<Count>& counts) {
   totals.resize(std::max(totals.size(), counts.size()));
   std::transform(counts.begin(), counts.end(), totals.begin(), totals.begin(), std::plus());
 }
@@ -57,6 +58,18 @@ FlowCountsByRouters group_flows_by_routers(const GroundTruth& truth, size_t epoc
   return flow_counts;
 }
 
+// For a counted flow that is not part of a flood.
+void count_flow_beside_floods(const GroundTruth& truth, const TrafficFlow& flow, bool is_missing,
+                              FlowCounts& counts) {
+  const auto add_flow = [&](FlowLoss& loss) { loss = loss + FlowLoss{1, is_missing}; };
+  if (truth.get_traffic().has_flooded_destination(flow.id)) return add_flow(counts.victim_flows);
+  const size_t router_count = truth.get_scenario().topology.get_router_count();
+  counts.bystander_flows_by_ingress.resize(router_count);
+  counts.bystander_flows_by_egress.resize(router_count);
+  add_flow(counts.bystander_flows_by_ingress[flow.selector.source]);
+  add_flow(counts.bystander_flows_by_egress[flow.selector.target]);
+}
+
 // Compares the epoch's true flows with the merged rows that `rows` has seen.
 void count_true_flows(const GroundTruth& truth, size_t epoch_index, FlowSample part,
                       const EgressSample& egresses, RowChecker& rows,
@@ -79,6 +92,8 @@ void count_true_flows(const GroundTruth& truth, size_t epoch_index, FlowSample p
     counts.missing_flow_count += is_missing;
     counts.flood_flow_count += flow.is_flood;
     counts.missing_flood_flow_count += is_missing && flow.is_flood;
+    if (!flow.is_flood && !truth.get_scenario().floods.empty())
+      count_flow_beside_floods(truth, flow, is_missing, counts);
     counts.down_router_flow_count += !is_missing && !rows.has_healthy_record(flow_id);
     if (is_missing && egresses.contains(flow.selector.target)) {
       result.missing_flow_ids.push_back(flow_id);
@@ -256,6 +271,9 @@ void FlowCounts::add_counts(const FlowCounts& other) {
   }
   add_router_counts(record_counts, other.record_counts);
   add_router_counts(ingress_flow_counts, other.ingress_flow_counts);
+  victim_flows = victim_flows + other.victim_flows;
+  add_router_counts(bystander_flows_by_ingress, other.bystander_flows_by_ingress);
+  add_router_counts(bystander_flows_by_egress, other.bystander_flows_by_egress);
 }
 
 // Captured flows have any ports, so they can be checked only as a whole.

@@ -26,6 +26,15 @@ struct OracleOptions {
   size_t max_thread_count = 8;  // Each checks one epoch at a time.
 };
 
+struct FlowLoss {
+  uint64_t flow_count = 0;
+  uint64_t missing_count = 0;
+
+  FlowLoss operator+(const FlowLoss& other) const {
+    return {flow_count + other.flow_count, missing_count + other.missing_count};
+  }
+};
+
 // The counts that add up over the parts of a sample.
 struct FlowCounts {
   uint64_t true_flow_count = 0;  // Counted flows only; see GroundTruth::is_counted.
@@ -44,6 +53,11 @@ struct FlowCounts {
   uint64_t down_router_flow_count = 0;  // Recorded, but only by routers that were killed or paused.
   std::vector<uint64_t> record_counts;  // Indexed by RouterId.
   std::vector<uint64_t> ingress_flow_counts;  // Counted flows, indexed by RouterId.
+  // Only in a scenario with floods: the other flows to their destinations, and the remaining ones,
+  // which are indexed by RouterId.
+  FlowLoss victim_flows;
+  std::vector<FlowLoss> bystander_flows_by_ingress;
+  std::vector<FlowLoss> bystander_flows_by_egress;
 
   void add_counts(const FlowCounts& other);
 };

@@ -101,6 +101,7 @@ struct Scenario {
     double flows_per_second = 0;
     FloodPattern pattern = FloodPattern::kSpoofed;
     int prefix_length = 32;  // Of the destinations.
+    bool is_ipv6 = false;    // The bits that prefix_length leaves are then the last of the address.
   };
 
   struct Fault {

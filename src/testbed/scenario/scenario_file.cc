@@ -97,7 +97,7 @@ Scenario::Surge read_surge(const TableFields& fields, const Topology& topology) 
 
 void read_flood(const TableFields& fields, Scenario& scenario) {
   fields.check_keys({"at", "kind", "source", "target", "flows_per_second", "duration", "pattern",
-                     "prefix_length"});
+                     "prefix_length", "ip_version"});
   if (!scenario.capture_path.empty()) {
     fields.reject_value("kind", "cannot be flood together with `traffic.capture`");
   }
@@ -116,6 +116,11 @@ void read_flood(const TableFields& fields, Scenario& scenario) {
   if (fields.has_key("prefix_length")) {
     flood.prefix_length = static_cast<int>(
         fields.get_integer("prefix_length", Scenario::Flood::kMinPrefixLength, max_prefix_length));
+  }
+  if (fields.has_key("ip_version")) {
+    const int64_t ip_version = fields.get_integer("ip_version", 4, 6);
+    if (ip_version == 5) fields.reject_value("ip_version", "must be 4 or 6");
+    flood.is_ipv6 = ip_version == 6;
   }
   // Traffic enters and leaves at edge routers only, so the flood's routers become such.
   const std::vector<RouterId> edge_routers = scenario.list_edge_routers();

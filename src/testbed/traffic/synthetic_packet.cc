@@ -133,17 +133,32 @@ FlowKey SyntheticKeys::make_flood_key(size_t flood_index, uint64_t random,
   const uint32_t host_mask = get_host_mask(flood.prefix_length);
   FlowKey key;
   key.protocol = IPPROTO_TCP;
-  key.ip_version = 4;
+  key.ip_version = flood.is_ipv6 ? 6 : 4;
   if (flood.pattern == FloodPattern::kSpoofed) {
-    key.src_addr = make_address(random_host, false);
-    key.dst_addr = make_address(flood_networks_[flood_index] | (random & host_mask), false);
+    key.src_addr = make_address(random_host, flood.is_ipv6);
+    key.dst_addr = make_address(flood_networks_[flood_index] | (random & host_mask), flood.is_ipv6);
     key.dst_port = kHttps.port;
   } else {  // The destination port takes the bits for which the prefix has no room.
-    key.src_addr = make_address(kFirstScannerHost + static_cast<uint32_t>(flood_index), false);
-    key.dst_addr = make_address(flood_networks_[flood_index] | (random_host & host_mask), false);
+    key.src_addr =
+        make_address(kFirstScannerHost + static_cast<uint32_t>(flood_index), flood.is_ipv6);
+    key.dst_addr =
+        make_address(flood_networks_[flood_index] | (random_host & host_mask), flood.is_ipv6);
     key.dst_port = kFirstScannedPort ^ host_bits >> (32 - flood.prefix_length);
   }
   return key;
+}
+
+bool SyntheticKeys::has_flooded_destination(const FlowKey& key) const {
+  const bool is_ipv6 = key.ip_version == 6;
+  const uint32_t host = read_host(key.dst_addr, is_ipv6);
+  for (size_t index = 0; index < flood_networks_.size(); ++index) {
+    const Scenario::Flood& flood = scenario_.floods[index];
+    if (flood.pattern == FloodPattern::kSpoofed && flood.is_ipv6 == is_ipv6 &&
+        (host & ~get_host_mask(flood.prefix_length)) == flood_networks_[index]) {
+      return true;
+    }
+  }
+  return false;
 }
 
 uint32_t SyntheticKeys::read_host_bits(const FlowKey& key) const {

@@ -32,6 +32,8 @@ class SyntheticKeys {
   FlowKey make_key(uint64_t flow_id) const;
   // Returns nullopt if make_key returns `key` for no flow.
   std::optional<uint64_t> find_flow_id(const FlowKey& key) const;
+  // True if a spoofed flood has the destination address of `key`, at any time.
+  bool has_flooded_destination(const FlowKey& key) const;
   // Calls `visit` with the ids of the cohort's flows whose keys are in `sample`, ascending.
   void visit_sampled_ids(const FlowModel::Cohort& cohort, FlowSample sample,
                          const std::function<void(uint64_t)>& visit) const;

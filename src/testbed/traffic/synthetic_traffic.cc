@@ -230,6 +230,10 @@ class SyntheticTraffic final : public Traffic {
 
   FlowKey get_key(uint64_t flow_id) const override { return keys_.make_key(flow_id); }
 
+  bool has_flooded_destination(uint64_t flow_id) const override {
+    return keys_.has_flooded_destination(keys_.make_key(flow_id));
+  }
+
   std::optional<uint64_t> find_flow_id(const FlowKey& key) const override {
     return keys_.find_flow_id(key);
   }

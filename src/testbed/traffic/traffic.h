@@ -68,6 +68,8 @@ class Traffic {
   virtual TrafficFlow get_flow(uint64_t flow_id) const = 0;
   virtual FlowKey get_key(uint64_t flow_id) const = 0;
   virtual std::optional<uint64_t> find_flow_id(const FlowKey& key) const = 0;
+  // True if a spoofed flood has the flow's destination address, at any time.
+  virtual bool has_flooded_destination(uint64_t /*flow_id*/) const { return false; }
 
   // Calls `visit` with the id of every flow of `sample` that has a packet in the epoch, ascending.
   // A flow outside the sample costs about 1 ns.
