@@ -22,6 +22,7 @@ enum class Channel : uint8_t {
   kTimeline = 8,     // Router or collector to collector.
   kClock = 9,        // Between any node and a collector.
   kTop = 10,         // Between a collector and an edge router, for the live view.
+  kCompaction = 11,  // Between the replicas of a shard, about runs.
 };
 
 struct Message {
