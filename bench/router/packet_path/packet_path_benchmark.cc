@@ -1,12 +1,17 @@
 // Parses, hashes, selects and counts 6 million shuffled Ethernet frames of 745,000 flows on 64
 // contexts. Each context owns 20% of the hash space in 16 ranges, which fills a table of 150,000
 // records. The frames exceed the processor's caches, as those from a network card would.
+// With the argument `entering`, all packets come from outside, so the live view counts them too.
 #include <fmt/core.h>
 #include <unistd.h>
+
+#include <numeric>
+#include <utility>
 
 #include "bench/router/metering/synthetic_trace.h"
 #include "common/base/hash_ranges.h"
 #include "router/sampling/sampler.h"
+#include "router/top/report_builder.h"
 
 namespace flowstitch::router {
 namespace {
@@ -26,11 +31,17 @@ struct Workload {
   Counters expected;  // Of the selected packets.
 };
 
-RouterVersionPointer generate_version(std::mt19937_64& random) {
+std::vector<RouterId> list_previous_hops(bool is_entering) {
+  std::vector<RouterId> hops(is_entering ? 1 : kNeighborCount);
+  std::iota(hops.begin(), hops.end(), is_entering ? kNoRouter : 0);
+  return hops;
+}
+
+RouterVersionPointer generate_version(bool is_entering, std::mt19937_64& random) {
   constexpr uint64_t kStride = kHashSpaceSize / kRangeCount;
   constexpr uint64_t kWidth = kStride / 5;
   RouterVersion version{.number = 1};
-  for (RouterId previous = 0; previous < kNeighborCount; ++previous) {
+  for (const RouterId previous : list_previous_hops(is_entering)) {
     for (RouterId next = 0; next < kNeighborCount; ++next) {
       for (uint64_t index = 0; index < kRangeCount; ++index) {
         const uint64_t begin = index * kStride + random() % (kStride - kWidth);
@@ -41,9 +52,10 @@ RouterVersionPointer generate_version(std::mt19937_64& random) {
   return std::make_shared<const RouterVersion>(std::move(version));
 }
 
-Workload generate_workload() {
+Workload generate_workload(bool is_entering) {
+  const std::vector<RouterId> previous_hops = list_previous_hops(is_entering);
   std::mt19937_64 random(1);
-  Workload workload{.version = generate_version(random)};
+  Workload workload{.version = generate_version(is_entering, random)};
   std::vector<FlowKey> keys(kFlowCount);
   std::ranges::generate(keys, [&] { return generate_flow_key(random); });
   FlowHasher hasher(kHashKey);
@@ -56,7 +68,7 @@ Workload generate_workload() {
                         .data = workload.frames.data() + workload.frames.size(),
                         .size = static_cast<uint16_t>(frame.size()),
                         .link_type = kLinkTypeEthernet,
-                        .previous = static_cast<RouterId>(flow % kNeighborCount),
+                        .previous = previous_hops[flow % previous_hops.size()],
                         .next = static_cast<RouterId>(flow / kNeighborCount % kNeighborCount)};
     workload.packets.push_back(packet);
     workload.frames.insert(workload.frames.end(), frame.begin(), frame.end());
@@ -78,9 +90,15 @@ Counters sum_selected_packets(const Sampler& sampler) {
   return total;
 }
 
-int run_benchmark() {
-  const Workload workload = generate_workload();
-  Sampler sampler({.record_budget = kRecordBudget}, kHashKey);
+int run_benchmark(bool is_entering) {
+  const Workload workload = generate_workload(is_entering);
+  std::mt19937_64 random(1);
+  uint64_t entering_count = 0;
+  const auto handle_window = [&](TopWindow, const WindowCounts& counts, bool /*has_drops*/) {
+    entering_count += build_top_report(counts, {}, random).packet_count();
+  };
+  TopCounter top_counter(0, 1, handle_window);
+  Sampler sampler({.record_budget = kRecordBudget, .top_counter = &top_counter}, kHashKey);
   sampler.set_claims({{workload.version->number, workload.version->ranges}});
   const std::string table_path = fmt::format("/dev/shm/flowstitch-benchmark-{}", getpid());
   std::vector<double> rates;
@@ -92,11 +110,17 @@ int run_benchmark() {
     sampler.get_meter().start_epoch(0);
     unlink(table_path.c_str());
     sampler.allow_huge_pages();
+    top_counter = TopCounter(0, epoch, handle_window);
     sampler.process_packets(workload.packets);
+    top_counter.close_windows(kPacketCount);
     const int64_t cpu_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_us;
     rates.push_back(kPacketCount / static_cast<double>(cpu_us));
     if (sum_selected_packets(sampler) != workload.expected) {
       fmt::print(stderr, "the records do not sum to the selected packets and bytes\n");
+      return 1;
+    }
+    if (std::exchange(entering_count, 0) != (is_entering ? kPacketCount : 0)) {
+      fmt::print(stderr, "the live view's reports do not sum to the entering packets\n");
       return 1;
     }
   }
@@ -111,4 +135,7 @@ int run_benchmark() {
 }  // namespace
 }  // namespace flowstitch::router
 
-int main() { return flowstitch::router::run_benchmark(); }
+int main(int argument_count, char** arguments) {
+  return flowstitch::router::run_benchmark(argument_count > 1 &&
+                                           std::string_view(arguments[1]) == "entering");
+}

@@ -33,7 +33,9 @@ struct Packet {
   RouterId next = kNoRouter;  // kDiscardHop if the router discarded or consumed the packet.
   PortIndex input_port = kNoPort;
   PortIndex output_port = kNoPort;
-  uint32_t uncaptured_size = 0;  // The bytes of the frame after the first `size`.
+  uint32_t uncaptured_size : 31 = 0;  // The bytes of the frame after the first `size`.
+  // It comes from outside, but has been in the network before, as behind a scrubber.
+  bool is_reentering : 1 = false;
 };
 
 // Packets with timestamps in [begin_us, end_us) were, or may have been, lost before the sampler.

@@ -69,8 +69,7 @@ size_t CompactReader::read_packets(CaptureRing::Cursor& cursor, RecordClock cloc
                                                             std::span<Packet> packets,
                                                             size_t index) {
   constexpr size_t kPrefetchDistance = 2048;
-  static_assert(offsetof(Packet, uncaptured_size) ==
-                offsetof(Packet, previous) + sizeof(CachedContext::fields));
+  static_assert(sizeof(Packet) == offsetof(Packet, previous) + sizeof(CachedContext::fields));
   const uint8_t* bytes = cursor.record;
   const uint8_t* const end = bytes + cursor.get_contiguous_size();
   int64_t time_us = clock.convert_time(cursor.boot_time_us);
@@ -126,7 +125,15 @@ bool CompactReader::add_context(const CaptureRing::Cursor& cursor, int64_t earli
       monitor_.find_tunnel_kind(record.output_index) != TunnelKind::kNone) {
     return false;
   }
-  context = {interfaces, {input.neighbor, output.neighbor, input.port, output.port}};
+  const Packet packet{.previous = input.neighbor,
+                      .next = output.neighbor,
+                      .input_port = input.port,
+                      .output_port = output.port,
+                      .is_reentering = input.is_scrubber};
+  context.interfaces = interfaces;
+  memcpy(context.fields.data(),
+         reinterpret_cast<const uint8_t*>(&packet) + offsetof(Packet, previous),
+         sizeof(context.fields));
   return true;
 }
 

@@ -55,7 +55,7 @@ class CompactReader {
  private:
   struct CachedContext {
     uint32_t interfaces = UINT32_MAX;  // The bits of both indexes in a CompactRecord.
-    std::array<uint16_t, 4> fields{};  // Those of Packet from `previous` to `output_port`.
+    std::array<uint16_t, 6> fields{};  // Those of Packet from `previous` on.
   };
 
   // The same, but also stops at the end of the ring's memory, and at a context that is not cached.

@@ -56,7 +56,8 @@ size_t PacketQueue::read_packets(std::span<Packet> packets) {
                                .previous = packet.input.neighbor,
                                .next = output.neighbor,
                                .input_port = packet.input.port,
-                               .output_port = output.port};
+                               .output_port = output.port,
+                               .is_reentering = packet.input.is_scrubber || packet.is_reentering};
     if (--count == 0) {
       ++run_index_;
       continue;

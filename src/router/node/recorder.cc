@@ -200,6 +200,7 @@ void Recorder::limit_exporter_memory() {
 void Recorder::add_drop(const CaptureDrop& drop) {
   manifest_.add_drop(drop);
   sampler_.get_meter().add_drop(drop.begin_us, drop.end_us);
+  if (TopCounter* counter = sampler_.get_top_counter()) counter->add_drop(drop.end_us);
 }
 
 void Recorder::apply_boundary(int64_t boundary_us, int64_t now_us) {

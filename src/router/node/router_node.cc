@@ -4,6 +4,7 @@
 
 #include "common/base/elapsed.h"
 #include "common/base/log.h"
+#include "common/batch/numeric_key.h"
 #include "common/config/secrets.h"
 #include "common/net/worker_executor.h"
 #include "common/revision/admission.h"
@@ -14,6 +15,7 @@
 #include "router/node/port_reporter.h"
 #include "router/node/recovery_directory.h"
 #include "router/node/router.h"
+#include "router/top/top_reporter.h"
 
 namespace flowstitch::router {
 namespace {
@@ -152,6 +154,9 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   environment.chain =
       &chain.emplace(deployment.timing, router_options.incarnation, *disk, executor);
   if (capture.ports) report_port_counters(capture.ports, router_options, environment, start_us);
+  TopReporter top_reporter(runtime.get_transport(), *capture.source, start_us,
+                           generate_hash_seed());
+  router_options.sampler.top_counter = &top_reporter.get_counter();
   Router router(router_options, std::move(environment), start_us);
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     node_directory = next.deployment.get_node_directory(self);
@@ -161,7 +166,8 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
     return true;
   };
   RevisionFollower follower(loaded, self, runtime, apply_deployment);
-  runtime.run({&clock.get_agreement(), &router, &*uploader, &follower}, capture.tick_interval_us);
+  runtime.run({&clock.get_agreement(), &router, &top_reporter, &*uploader, &follower},
+              capture.tick_interval_us);
 
   router.stop_recording(runtime.get_time_us());
   wait_for_tasks(executor);

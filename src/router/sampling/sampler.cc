@@ -25,6 +25,7 @@ RecordStore create_record_store(uint32_t record_budget, const std::string& path)
 Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
     : hasher_(hash_key),
       meter_(options.measurement, options.max_context_count),
+      top_counter_(options.top_counter),
       router_(options.router),
       large_flow_share_(options.large_flow_share),
       contexts_(options.max_context_count),
@@ -146,6 +147,7 @@ void Sampler::process_packets(std::span<const Packet> packets) {
     if (shedder_.is_shedding()) remove_shed_packets();
     predict_slots();
     count_new_flows();
+    if (top_counter_ != nullptr) count_entering_packets();
     record_selected_packets(get_upcoming_quarter(3));
     record_deferred_packets();
     if (next_hasher_) record_next_key_packets();
@@ -284,8 +286,22 @@ void Sampler::count_new_flows() {
     const ContextIndex context = packet_contexts_[index];
     const uint64_t item = batch_.hashes[index].get_bits();
     traffic_[context].flow_count += epoch_flows_.add_item(item);
-    traffic_[context].new_flow_count += recent_flows_.add_item(item);
+    const double new_flow_count = recent_flows_.add_item(item);
+    traffic_[context].new_flow_count += new_flow_count;
+    new_flow_counts_[index] = static_cast<float>(new_flow_count);
   }
+}
+
+void Sampler::count_entering_packets() {
+  PacketList entering;
+  for (size_t index = 0; index < batch_.size; ++index) {
+    const Packet& frame = batch_.get_frame(index);
+    entering.indexes[entering.size] = static_cast<uint16_t>(index);
+    entering.size += static_cast<size_t>(frame.previous == kNoRouter) &
+                     static_cast<size_t>(!frame.is_reentering);
+  }
+  top_counter_->add_packets(batch_.parsed.data(), new_flow_counts_.data(), entering.get_indexes());
+  new_flow_counts_.fill(0);
 }
 
 // This loop calls no function, so the compiler keeps the members in registers.

@@ -13,6 +13,7 @@
 #include "router/sampling/range_eviction.h"
 #include "router/sampling/selection.h"
 #include "router/sampling/shedder.h"
+#include "router/top/top_counter.h"
 
 namespace flowstitch::router {
 
@@ -21,7 +22,8 @@ struct SamplerOptions {
   uint32_t record_budget = 0;
   ContextIndex max_context_count = 1024;
   double large_flow_share = kDefaultLargeFlowShare;  // At most 0.5.
-  MeasurementOptions measurement;  // Its timing also decides where records are split.
+  MeasurementOptions measurement;     // Its timing also decides where records are split.
+  TopCounter* top_counter = nullptr;  // Optional. Must outlive the sampler.
 };
 
 // An empty table for a Sampler. `path` is as for TableMemory.
@@ -37,7 +39,7 @@ struct ContextTraffic {
 };
 
 // The packet path of a router: parse, hash, select by context, count. Memory is fixed by the
-// options, and process_packets does not allocate.
+// options, and process_packets does not allocate unless it closes a window of the TopCounter.
 class Sampler {
  public:
   Sampler(const SamplerOptions& options, const HashKey& hash_key);
@@ -65,6 +67,7 @@ class Sampler {
   void set_hash_key(const HashKey& hash_key) {
     hasher_ = FlowHasher(hash_key);
     meter_.clear_sample();
+    if (top_counter_ != nullptr) top_counter_->suspend_flow_counts();
   }
   // From `start_us` to the end of the open epoch, also records the flows that are owned under
   // `hash_key`. Other routers may see those packets in the next epoch, which has that key.
@@ -94,6 +97,7 @@ class Sampler {
 
   TrafficMeter& get_meter() { return meter_; }
   const TrafficMeter& get_meter() const { return meter_; }
+  TopCounter* get_top_counter() { return top_counter_; }
   FlowTable& get_table() { return table_; }
   const FlowTable& get_table() const { return table_; }
   // Calls visit(const FlowRecord&) for each record of the open epoch.
@@ -151,6 +155,7 @@ class Sampler {
   void remove_shed_packets();
   void predict_slots();
   void count_new_flows();
+  void count_entering_packets();
   // Counts the packets that continue the newest part of a record, and defers the others.
   void record_selected_packets(std::span<const Packet> upcoming_packets);
   void record_deferred_packets();
@@ -165,12 +170,15 @@ class Sampler {
   std::optional<FlowHasher> next_hasher_;
   PacketBatch batch_;
   TrafficMeter meter_;
+  TopCounter* top_counter_;
   RouterId router_;
   double large_flow_share_;
   PacketList new_flows_;  // The packets that change `epoch_flows_`.
   PacketList selected_;   // The packets that their context may own.
   PacketList deferred_;   // The owned packets that need a new record or another part.
   std::array<ContextIndex, PacketBatch::kCapacity> packet_contexts_{};
+  // The number of new flows for which each packet stands.
+  std::array<float, PacketBatch::kCapacity> new_flow_counts_{};
   std::array<FlowTable::IndexProbe, PacketBatch::kCapacity> probes_{};
   std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots_{};
   ContextTable contexts_;

@@ -126,6 +126,7 @@ int64_t Forwarding::trace_packet(RouteSelector selector, int64_t time_us,
     }
     hop.context.next = next;
     hops.push_back(hop);
+    hop.is_reentering = next == kNoRouter;
 
     if (is_router(next)) {
       hop.context = {router, next};

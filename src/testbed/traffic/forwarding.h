@@ -11,8 +11,9 @@ namespace flowstitch::testbed {
 // One arrival of a packet at a router.
 struct PacketHop {
   Context context;
-  uint8_t ttl = 0;        // On arrival.
-  uint32_t delay_us = 0;  // Since the packet entered the network.
+  uint8_t ttl = 0;             // On arrival.
+  uint32_t delay_us = 0;       // Since the packet entered the network.
+  bool is_reentering = false;  // It returns from a scrubber.
 };
 
 // A pure function of the scenario, so the replay and the oracle derive the same paths. Thread-safe.

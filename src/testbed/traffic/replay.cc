@@ -216,7 +216,8 @@ class Replay::Generator {
                              packet.size,
                              packet.link_type,
                              packet.input_port,
-                             packet.output_port};
+                             packet.output_port,
+                             hop.is_reentering};
     uint8_t* data = entry.get_arrival_us() < destination.pause_end_us
                         ? nullptr
                         : destination.writer->try_write_packet(entry, packet.data);

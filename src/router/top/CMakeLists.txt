@@ -1,0 +1,1 @@
+add_module(MODULES common/protocol router/capture router/sketch)
