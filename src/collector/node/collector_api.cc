@@ -18,6 +18,7 @@
 #include "collector/merge/overlay_step.h"
 #include "collector/node/misdated_queries.h"
 #include "collector/query/query_routes.h"
+#include "collector/top/top_routes.h"
 #include "common/api/openapi.h"
 #include "common/base/memory_limit.h"
 #include "common/base/parallel.h"
@@ -149,6 +150,7 @@ class CollectorApi final : public ApiServices {
         refuse_epochs_before_shard(context_, make_coverage_routes(coverage_sources)),
         make_status_routes(context_, status_sources),
         make_timeline_routes(context_, timeline_),
+        make_top_routes(deployment_, environment.top_subscriber, context_.get_time_us),
         make_revision_routes(context_, environment.revisions),
         make_shard_announcement_routes(context_),
         make_coverage_peer_routes(context_, merge_service_, periods_),

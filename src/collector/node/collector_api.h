@@ -7,6 +7,7 @@
 #include "collector/index/address_index.h"
 #include "collector/pipeline/arrival_notifier.h"
 #include "collector/pipeline/step.h"
+#include "collector/top/top_subscriber.h"
 #include "common/clock/clock_agreement.h"
 #include "common/net/node_runtime.h"
 
@@ -26,6 +27,7 @@ struct ApiEnvironment {
   const ClockAgreement& clock_agreement;
   AddressIndexOptions address_index;
   const Timeline& timeline;
+  TopSubscriber& top_subscriber;
   std::function<void(Phase, Epoch, bool is_complete)> record_phase;  // Thread-safe. See PhaseTimer.
 };
 

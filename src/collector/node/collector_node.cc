@@ -103,6 +103,7 @@ void run_collector(const CollectorNodeOptions& options) {
   RevisionServer revisions(deployment, self, options.node.data_directory, runtime.get_transport());
   ShardConfirmation shard_confirmation(options.index, first_shard_epoch, revisions, replica);
   Timeline timeline(timing);
+  TopSubscriber top_subscriber(runtime.get_transport());
   std::optional<PhaseTimer> phase_timer;  // Once the time is admitted.
   const auto record_phase = [&](Phase phase, Epoch epoch, bool is_complete) {
     runtime.post_task([&phase_timer, now_us = runtime.get_time_us(), epoch, phase, is_complete] {
@@ -122,7 +123,8 @@ void run_collector(const CollectorNodeOptions& options) {
       loaded,
       ApiEnvironment{options.index, runtime, dated_store, misdated_store, arrivals, versions,
                      revisions, std::bind_front(read_health, std::cref(replica), std::cref(disk)),
-                     clock.get_agreement(), options.address_index, timeline, record_phase});
+                     clock.get_agreement(), options.address_index, timeline, top_subscriber,
+                     record_phase});
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     // The replica refuses reads once a shard that it lacks is in use, which protects the services.
     if (!api->apply_deployment(next)) return false;
@@ -140,7 +142,7 @@ void run_collector(const CollectorNodeOptions& options) {
   });
   runtime.post_task([&] { store.open(); });
   runtime.run({&clock.get_agreement(), &replica, &versions, &*api, &revisions, &follower,
-               &shard_confirmation, &timeline},
+               &shard_confirmation, &timeline, &top_subscriber},
               kCollectorTickUs);
 
   store.close();

@@ -15,7 +15,8 @@ inline constexpr TopWindow kMaxTopWindowCount = 20;  // In one answer.
 // Routers and collectors keep this many reports.
 inline constexpr size_t kRetainedTopReportCount = kMaxTopWindowCount + 4;
 inline constexpr int64_t kTopLeaseUs = 5 * kSecondUs;
-inline constexpr size_t kMaxPinnedAddressCount = 128;  // Per collector and direction.
+inline constexpr size_t kMaxPinnedAddressCount = 128;          // Per collector and direction.
+inline constexpr size_t kMaxTopReportBytes = size_t{1} << 20;  // Far above that of full sketches.
 
 // The order of TopAddresses::majorities.
 enum TopField : uint8_t { kTopProtocol, kTopSourcePort, kTopDestinationPort, kTopFieldCount };
