@@ -4,11 +4,9 @@
 
 #include "collector/index/address_index.h"
 #include "collector/index/index_builder.h"
+#include "collector/index/run_builder.h"
 
 namespace flowstitch::collector {
-
-// Returns the merge of exactly the objects of `identity`. Throws Error.
-using MergedEpochOpener = std::function<MergedEpochPointer(const EpochIdentity& identity)>;
 
 // The builders of the flow rollup and of the address index.
 std::vector<IndexBuilder> make_flow_index_builders(ObjectStore& store, const Timing& timing,

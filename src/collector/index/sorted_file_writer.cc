@@ -1,13 +1,8 @@
 #include "collector/index/sorted_file_writer.h"
 
-#include <fcntl.h>
-
 #include <algorithm>
 #include <bit>
-#include <cerrno>
 #include <cstddef>
-#include <cstdio>
-#include <cstring>
 
 #include "collector/index/varint.h"
 #include "common/storage/object_file.h"
@@ -44,15 +39,6 @@ void append_sort_key(const SortKey& key, const SortKey& previous, std::string& o
 
 }  // namespace
 
-SortedFileWriter::SortedFileWriter(std::string path)
-    : path_(std::move(path)),
-      partial_path_(path_ + ".partial"),
-      file_(open(partial_path_.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0644)) {
-  if (file_.get() < 0) throw Error("cannot create {}: {}", partial_path_, strerror(errno));
-}
-
-SortedFileWriter::~SortedFileWriter() { unlink(partial_path_.c_str()); }
-
 void SortedFileWriter::add_to_level(size_t level, const SortKey& key, std::string_view value) {
   if (level == blocks_.size()) blocks_.emplace_back();
   OpenBlock& block = blocks_[level];
@@ -67,26 +53,17 @@ void SortedFileWriter::add_to_level(size_t level, const SortKey& key, std::strin
 void SortedFileWriter::end_block(size_t level) {
   OpenBlock& block = blocks_[level];
   std::string location;
-  append_varint(flushed_size_ + output_.size(), location);
+  append_varint(file_.get_size() + output_.size(), location);
   append_varint(block.bytes.size(), location);
   append_value(compute_checksum(block.bytes), location);
   output_ += block.bytes;
   block.bytes.clear();
-  if (output_.size() >= kOutputBufferBytes) {
-    flush_output();
-    // Gigabytes of dirty pages would delay the syncs that uploads wait for.
-    sync_file_range(file_.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
-  }
+  if (output_.size() >= kOutputBufferBytes) flush_output();
   add_to_level(level + 1, block.last_key, location);
 }
 
 void SortedFileWriter::flush_output() {
-  for (std::string_view rest = output_; !rest.empty();) {
-    const ssize_t size = write(file_.get(), rest.data(), rest.size());
-    if (size < 0) throw Error("cannot write {}: {}", partial_path_, strerror(errno));
-    rest.remove_prefix(size);
-  }
-  flushed_size_ += output_.size();
+  file_.append_bytes(output_);
   output_.clear();
 }
 
@@ -102,9 +79,7 @@ void SortedFileWriter::finish_file(std::string_view metadata) {
   append_value(compute_checksum(tail), tail);
   output_ += tail;
   flush_output();
-  if (rename(partial_path_.c_str(), path_.c_str()) != 0) {
-    throw Error("cannot replace {}: {}", path_, strerror(errno));
-  }
+  file_.finish_file();
 }
 
 }  // namespace flowstitch::collector

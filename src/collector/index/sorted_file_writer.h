@@ -4,8 +4,8 @@
 #include <string>
 #include <string_view>
 
+#include "collector/index/partial_file.h"
 #include "collector/index/sorted_file_format.h"
-#include "common/base/file_descriptor.h"
 
 namespace flowstitch::collector {
 
@@ -14,8 +14,7 @@ namespace flowstitch::collector {
 class SortedFileWriter {
  public:
   // Only one writer of `path` may exist at a time.
-  explicit SortedFileWriter(std::string path);
-  ~SortedFileWriter();
+  explicit SortedFileWriter(std::string path) : file_(std::move(path)) {}
 
   // Keys must ascend strictly.
   void add_entry(const SortKey& key, std::string_view value) { add_to_level(0, key, value); }
@@ -31,12 +30,9 @@ class SortedFileWriter {
   void end_block(size_t level);
   void flush_output();
 
-  const std::string path_;
-  const std::string partial_path_;
-  const FileDescriptor file_;
+  PartialFile file_;
   std::deque<OpenBlock> blocks_{1};  // By level.
   std::string output_;
-  uint64_t flushed_size_ = 0;
 };
 
 }  // namespace flowstitch::collector

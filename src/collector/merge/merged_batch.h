@@ -18,7 +18,10 @@ class MergedBatch final : public RowChunk {
 
   uint32_t get_row_count() const override { return reader_.get_record_count(); }
   std::optional<uint64_t> find_constant(Field field) const override;
-  const AddressDictionary& get_dictionary(Endpoint endpoint) const override {
+  const AddressDictionary* find_dictionary(Endpoint endpoint) const override {
+    return &get_dictionary(endpoint);
+  }
+  const AddressDictionary& get_dictionary(Endpoint endpoint) const {
     return endpoint == Endpoint::kSource ? reader_.get_sources() : reader_.get_destinations();
   }
   void select_rows(uint32_t begin, uint32_t end, std::vector<uint32_t>& rows) override;

@@ -17,9 +17,9 @@ using EndpointMatches = std::array<std::vector<uint8_t>, kEndpoints.size()>;
 // By position in a RowSelection.
 using RowMatches = std::array<bool, kBlockSize>;
 
-// Stored flows or records that share their address dictionaries, read in blocks of columns. Its
-// readers do not know the stored layout, and its rows may differ in epoch and router. Not
-// thread-safe. Every function may throw CorruptDataError.
+// Stored flows or records, read in blocks of columns. Its readers do not know the stored layout,
+// and its rows may differ in epoch and router. Not thread-safe. Every function may throw
+// CorruptDataError.
 class RowChunk {
  public:
   virtual ~RowChunk() = default;
@@ -28,16 +28,18 @@ class RowChunk {
   virtual uint32_t get_row_count() const = 0;
   // The value of `field` if the layout makes it equal in all rows.
   virtual std::optional<uint64_t> find_constant(Field field) const = 0;
-  virtual const AddressDictionary& get_dictionary(Endpoint endpoint) const = 0;
+  // Null if the layout has no sorted dictionaries.
+  virtual const AddressDictionary* find_dictionary(Endpoint endpoint) const = 0;
 
   // Both replace `rows` with the chunk's rows in [begin, end), which spans at most kBlockSize.
   virtual void select_rows(uint32_t begin, uint32_t end, std::vector<uint32_t>& rows) = 0;
-  // Only those with a matching address. A layout that is sorted by address overrides this.
+  // Only those with a matching address. Requires dictionaries, as match_addresses does.
   virtual void select_rows_by_address(const EndpointMatches& matches, uint32_t begin, uint32_t end,
                                       std::vector<uint32_t>& rows);
 
   // Each writes one element per selected row. `field` is at most Field::kLastUs, and an address
-  // gives indexes into its dictionary.
+  // gives indexes into its dictionary. Without one, it gives numbers that differ if the addresses
+  // do.
   virtual void read_values(Field field, RowSelection rows, ValueBlock& values) = 0;
   virtual void read_addresses(Endpoint endpoint, RowSelection rows, NumericAddress* output) = 0;
   // The result is valid until the next call. The times and hops among `unused_fields` may be 0.

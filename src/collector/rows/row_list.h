@@ -17,8 +17,8 @@ class RowList final : public RowChunk {
 
   uint32_t get_row_count() const override { return rows_.size(); }
   std::optional<uint64_t> find_constant(Field /*field*/) const override { return std::nullopt; }
-  const AddressDictionary& get_dictionary(Endpoint endpoint) const override {
-    return *get_addresses(endpoint).dictionary;
+  const AddressDictionary* find_dictionary(Endpoint endpoint) const override {
+    return &*get_addresses(endpoint).dictionary;
   }
   void select_rows(uint32_t begin, uint32_t end, std::vector<uint32_t>& rows) override;
   void read_values(Field field, RowSelection rows, ValueBlock& values) override;

@@ -36,7 +36,7 @@ TEST(RowListTest, ReadsRowsOfDifferentEpochsAndRouters) {
     const FlowRow& row = rows[selection[index]];
     EXPECT_EQ(epochs[index], row.epoch);
     EXPECT_EQ(routers[index], row.context.router);
-    EXPECT_EQ(list.get_dictionary(Endpoint::kDestination).get_address(indexes[index]),
+    EXPECT_EQ(list.find_dictionary(Endpoint::kDestination)->get_address(indexes[index]),
               make_numeric_address(row.key.dst_addr, row.key.ip_version));
     EXPECT_EQ(list.read_rows(selection, {})[index], row);
   }
@@ -45,7 +45,7 @@ TEST(RowListTest, ReadsRowsOfDifferentEpochsAndRouters) {
 TEST(RowListTest, SelectsExactlyTheRowsOfAnAddress) {
   const std::vector<FlowRow> rows = make_random_rows();
   RowList list(rows);
-  const AddressDictionary& sources = list.get_dictionary(Endpoint::kSource);
+  const AddressDictionary& sources = *list.find_dictionary(Endpoint::kSource);
   const NumericAddress address = convert_to_address(6, 42);
   EndpointMatches matches{std::vector<uint8_t>(sources.get_size())};
   matches[0][sources.find_lower_bound(address)] = true;

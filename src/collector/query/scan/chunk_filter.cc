@@ -51,6 +51,18 @@ AddressMatches match_addresses(const AddressDictionary& dictionary, const Prefix
              : search_each_address(dictionary, prefixes);
 }
 
+RowMatches match_each_row(RowChunk& chunk, const AddressTest& test, RowSelection rows) {
+  RowMatches is_match{};
+  thread_local AddressBlock addresses;  // Clearing one would take longer than a few rows do.
+  for (const Endpoint endpoint : kEndpoints) {
+    if (!(endpoint == Endpoint::kSource ? test.matches_source : test.matches_destination)) continue;
+    chunk.read_addresses(endpoint, rows, addresses.data());
+    for (size_t index = 0; index < rows.size(); ++index)
+      is_match[index] = is_match[index] || test.prefixes.contains(addresses[index]);
+  }
+  return is_match;
+}
+
 // A condition, with the parts that depend only on one chunk's constants and dictionaries evaluated.
 class BoundCondition {
  public:
@@ -59,7 +71,10 @@ class BoundCondition {
     if (const auto* operands = std::get_if<Conjunction>(&condition.test)) {
       constant = bind_operands(*operands, chunk);
     } else if (const auto* address_test = std::get_if<AddressTest>(&condition.test)) {
-      constant = bind_addresses(*address_test, chunk);
+      has_dictionaries_ =
+          chunk.find_dictionary(address_test->matches_source ? Endpoint::kSource
+                                                             : Endpoint::kDestination) != nullptr;
+      if (has_dictionaries_) constant = bind_addresses(*address_test, chunk);
     } else if (const auto& test = std::get<ValueTest>(condition.test);
                const auto value = chunk.find_constant(test.field)) {
       constant = test.values.contains(*value);
@@ -72,7 +87,7 @@ class BoundCondition {
   // Removes an address test that every matching row passes, if there is one, and returns it.
   std::optional<EndpointMatches> take_required_addresses() {
     if (constant_result_ || condition_->is_negated) return std::nullopt;
-    if (std::holds_alternative<AddressTest>(condition_->test)) {
+    if (has_dictionaries_) {
       constant_result_ = true;
       return std::move(address_matches_);
     }
@@ -110,9 +125,9 @@ class BoundCondition {
   std::optional<bool> bind_addresses(const AddressTest& test, const RowChunk& chunk) {
     auto& [sources, destinations] = address_matches_;
     if (test.matches_source)
-      sources = match_addresses(chunk.get_dictionary(Endpoint::kSource), test.prefixes);
+      sources = match_addresses(*chunk.find_dictionary(Endpoint::kSource), test.prefixes);
     if (test.matches_destination) {
-      destinations = match_addresses(chunk.get_dictionary(Endpoint::kDestination), test.prefixes);
+      destinations = match_addresses(*chunk.find_dictionary(Endpoint::kDestination), test.prefixes);
     }
     return sources.empty() && destinations.empty() ? std::optional(false) : std::nullopt;
   }
@@ -128,8 +143,10 @@ class BoundCondition {
       ValueBlock values;
       reader.read_values(test->field, rows, values);
       test->values.match_values({values.data(), rows.size()}, is_match.data());
-    } else if (operands_.empty()) {
+    } else if (has_dictionaries_) {
       is_match = reader.get_chunk().match_addresses(address_matches_, rows);
+    } else if (const auto* address_test = std::get_if<AddressTest>(&condition_->test)) {
+      is_match = match_each_row(reader.get_chunk(), *address_test, rows);
     } else {
       std::vector<uint32_t> matching_rows(rows.begin(), rows.end());
       filter_by_operands(reader, matching_rows);
@@ -143,6 +160,7 @@ class BoundCondition {
 
   const Condition* condition_;
   std::optional<bool> constant_result_;  // Set if it is the same for all rows.
+  bool has_dictionaries_ = false;  // Only for an address test, which then has address_matches_.
   EndpointMatches address_matches_;
   std::vector<BoundCondition> operands_;  // Those without a constant result.
 };

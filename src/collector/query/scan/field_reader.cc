@@ -26,22 +26,21 @@ void clear_host_bits(const PrefixLengths& lengths, std::span<NumericAddress> add
 template <typename Converter>
 void FieldReader::convert_addresses(Endpoint endpoint, RowSelection rows, Converter convert,
                                     std::vector<uint64_t>& cache, ValueBlock& values) {
-  chunk_.read_values(get_address_field(endpoint), rows, values);
   if (cache.empty()) {
-    const AddressDictionary& dictionary = chunk_.get_dictionary(endpoint);
-    if (rows.size() < kMinRowCountForFullConversion) {
-      std::array<NumericAddress, kMinRowCountForFullConversion> addresses;
-      dictionary.gather_addresses({values.data(), rows.size()}, addresses.data());
+    const AddressDictionary* dictionary = chunk_.find_dictionary(endpoint);
+    thread_local AddressBlock addresses;  // Clearing one would take longer than a few rows do.
+    if (dictionary == nullptr || rows.size() < kMinRowCountForFullConversion) {
+      chunk_.read_addresses(endpoint, rows, addresses.data());
       return convert({addresses.data(), rows.size()}, values.data());
     }
-    AddressBlock addresses;
-    cache.resize(dictionary.get_size());
+    cache.resize(dictionary->get_size());
     for (uint32_t begin = 0; begin < cache.size(); begin += kBlockSize) {
-      const uint32_t count = std::min(kBlockSize, dictionary.get_size() - begin);
-      dictionary.read_range(begin, count, addresses.data());
+      const uint32_t count = std::min(kBlockSize, dictionary->get_size() - begin);
+      dictionary->read_range(begin, count, addresses.data());
       convert({addresses.data(), count}, &cache[begin]);
     }
   }
+  chunk_.read_values(get_address_field(endpoint), rows, values);
   for (uint64_t& value : std::span(values).first(rows.size())) value = cache[value];
 }
 

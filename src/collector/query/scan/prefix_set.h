@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <vector>
 
 #include "common/batch/address_range.h"
@@ -17,6 +18,12 @@ class PrefixSet {
   // False for most addresses outside the set, at the cost of one memory access.
   bool may_contain(const NumericAddress& address) const {
     return occupied_blocks_[get_block_index(address)];
+  }
+
+  bool contains(const NumericAddress& address) const {
+    if (!may_contain(address)) return false;
+    const auto range = std::ranges::lower_bound(ranges_, address, {}, &AddressRange::last);
+    return range != ranges_.end() && range->first <= address;
   }
 
  private:

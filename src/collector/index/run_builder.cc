@@ -1,0 +1,100 @@
+#include "collector/index/run_builder.h"
+
+#include <unistd.h>
+
+#include "collector/index/partial_file.h"
+#include "collector/merge/merged_batch.h"
+#include "common/protocol/format_versions.h"
+
+namespace flowstitch::collector {
+namespace {
+
+using RunProducer = std::function<void(const RunWriterOptions& options, const RunSink& sink)>;
+
+// Each call of get_cache_directory makes retention measure the directory again.
+void write_run_file(const RunBuilder& builder, const IndexLocation& location, bool is_synced,
+                    const std::stop_token& stop, const RunProducer& write_run) {
+  builder.store.get_cache_directory(location.directory_epoch);
+  PartialFile file(location.get_path(builder.store));
+  RunWriterOptions options = builder.options;
+  options.cancellation = stop;
+  write_run(options, std::bind_front(&PartialFile::append_bytes, &file));
+  if (is_synced) file.sync_content();
+  file.finish_file();
+  builder.store.get_cache_directory(location.directory_epoch);
+}
+
+void write_missing_runs(const RunBuilder& builder, std::vector<EpochIdentity> epochs,
+                        const std::stop_token& stop) {
+  open_runs(builder.store, builder.timing, epochs);
+  for (const EpochIdentity& identity : epochs) {
+    const MergedEpochPointer epoch = builder.open_epoch(identity);
+    write_run_file(builder, locate_epoch_run(identity.epoch), /*is_synced=*/false, stop,
+                   std::bind_front(write_epoch_run, describe_epoch_rows(*epoch, builder.timing)));
+  }
+}
+
+// Whether the hour needs no further run. Removes from `epochs` those that keep their own.
+bool has_hour_run(const RunBuilder& builder, std::span<const OpenRun> runs,
+                  std::vector<EpochIdentity>& epochs) {
+  std::vector<EpochIdentity> remaining = epochs;
+  open_derived_run(builder.store, builder.timing, locate_hour_run(epochs.front().epoch), remaining);
+  if (remaining.empty()) return true;
+  remaining = epochs;
+  std::erase_if(remaining, [&](const EpochIdentity& identity) {
+    return std::ranges::none_of(runs, [&](const OpenRun& run) {
+      return run.is_saved && std::ranges::count(run.epochs, identity.epoch) > 0;
+    });
+  });
+  if (remaining.empty() || epochs.size() - remaining.size() >= kMinChangedEpochCount) return false;
+  epochs = std::move(remaining);
+  return true;
+}
+
+}  // namespace
+
+EpochRows describe_epoch_rows(const MergedEpoch& epoch, const Timing& timing) {
+  const auto& objects = epoch.get_snapshot().objects;
+  const auto batches = std::ranges::equal_range(
+      objects, ObjectKind::kBatch, {}, [](const StoredObject& object) { return object.id.kind; });
+  return {
+      {epoch.get_identity(), epoch.get_revision(), pack_timing_bounds(timing), kMergeRulesVersion},
+      timing.epoch_us,
+      {batches.begin(), batches.end()},
+      [&epoch](size_t batch_index, RowKind kind, const std::function<void(RowChunk&)>& visit) {
+        epoch.visit_batch(batch_index, kind, visit);
+      }};
+}
+
+void RunBuilder::update_epoch(const EpochIdentity& identity, const std::stop_token& stop) const {
+  write_missing_runs(*this, {identity}, stop);
+}
+
+void RunBuilder::update_hour(std::span<const EpochIdentity> epochs,
+                             const std::stop_token& stop) const {
+  std::vector<EpochIdentity> merged_epochs(epochs.begin(), epochs.end());
+  write_missing_runs(*this, merged_epochs, stop);
+  std::vector<EpochIdentity> missing_epochs = merged_epochs;
+  const std::vector<OpenRun> runs = open_runs(store, timing, missing_epochs);
+  if (!missing_epochs.empty())
+    throw UnavailableError("the run of epoch {} was deleted", missing_epochs.front().epoch);
+  if (!has_hour_run(*this, runs, merged_epochs)) {
+    const std::vector<RunInput> inputs(runs.begin(), runs.end());
+    try {
+      write_run_file(*this, locate_hour_run(epochs.front().epoch), /*is_synced=*/true, stop,
+                     std::bind_front(merge_runs, inputs));
+    } catch (const CorruptDataError& error) {
+      for (const OpenRun& run : runs) {
+        const RunFile& file = run.run->get_file();
+        if (!find_damaged_pages(file, 0, file.get_page_count()).empty()) run.handle_damage(error);
+      }
+      throw;
+    }
+  }
+  for (const EpochIdentity& identity : merged_epochs) {
+    if (unlink(locate_epoch_run(identity.epoch).get_path(store).c_str()) == 0)
+      store.get_cache_directory(identity.epoch);
+  }
+}
+
+}  // namespace flowstitch::collector

@@ -1,0 +1,2 @@
+add_module(MODULES collector/rows common/protocol PACKAGES libxxhash
+           TEST_MODULES collector/index)

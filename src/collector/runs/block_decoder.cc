@@ -1,0 +1,294 @@
+#include "collector/runs/block_decoder.h"
+
+#include <algorithm>
+
+#include "collector/runs/integer_codec.h"
+#include "common/batch/binary_search.h"
+#include "common/batch/part_columns.h"
+
+namespace flowstitch::collector {
+namespace {
+
+// The conditions of a block's rows are unpredictable, so these two functions avoid branches.
+uint64_t select_value(bool condition, uint64_t if_true, uint64_t if_false) {
+  return if_false ^ ((if_true ^ if_false) & -uint64_t{condition});
+}
+
+// The next value, which is consumed if `condition` holds and is otherwise meaningless.
+uint64_t take_value_if(bool condition, const uint64_t*& sequence) {
+  const uint64_t value = *sequence;
+  sequence += condition;
+  return value;
+}
+
+RouterId decode_hop(uint64_t code, RouterId router) {
+  return select_value(code < 2, kNoRouter - code, router + decode_zigzag(code - 2));
+}
+
+}  // namespace
+
+void BlockDecoder::open_block(StripeReader& stripe, uint32_t block_index, const EpochScale& scale) {
+  stripe_ = &stripe;
+  block_ = &stripe.get_blocks()[block_index];
+  scale_ = scale;
+  decoded_groups_ = 0;
+}
+
+void BlockDecoder::decode_group(ColumnGroup group) {
+  constexpr std::array<void (BlockDecoder::*)(ByteCursor&), kColumnGroupCount> kReaders = {
+      &BlockDecoder::read_leading_addresses,
+      &BlockDecoder::read_server_ports,
+      &BlockDecoder::read_row_types,
+      &BlockDecoder::read_transports,
+      &BlockDecoder::read_peers,
+      &BlockDecoder::read_epochs,
+      &BlockDecoder::read_counters,
+      &BlockDecoder::read_tcp_flags,
+      &BlockDecoder::read_times,
+      &BlockDecoder::read_contexts,
+      &BlockDecoder::read_merge_results,
+      &BlockDecoder::read_record_details};
+  ByteCursor cursor(stripe_->read_group(*block_, group));
+  (this->*kReaders[static_cast<size_t>(group)])(cursor);
+  decoded_groups_ |= get_group_bit(group);
+}
+
+// Each row takes at most one value of a sequence, so a malformed block cannot overrun one.
+template <size_t kCount>
+std::array<const uint64_t*, kCount> BlockDecoder::read_sequences(ByteCursor& cursor) {
+  std::array<const uint64_t*, kCount> sequences;
+  for (size_t index = 0; index < kCount; ++index) {
+    decode_integers(cursor, {sequences_[index].data(), get_row_count()});
+    sequences[index] = sequences_[index].data();
+  }
+  return sequences;
+}
+
+void BlockDecoder::read_leading_addresses(ByteCursor& cursor) {
+  const size_t count = decode_integers(cursor, {sequences_[0].data(), get_row_count()});
+  decode_integers(cursor, {sequences_[1].data(), count});
+  NumericAddress address = block_->first_key.leading;
+  for (size_t index = 0; index < count; ++index) {
+    address.high += sequences_[0][index];
+    address.low = sequences_[1][index];
+    columns_.addresses[index] = address;
+  }
+  columns_.leading_count = count;
+}
+
+void BlockDecoder::read_server_ports(ByteCursor& cursor) {
+  const size_t count = decode_integers(cursor, {sequences_[0].data(), get_row_count()});
+  for (size_t index = 0, port = 0; index < count; ++index)
+    columns_.server_ports[index] = port += sequences_[0][index];
+  columns_.server_port_count = count;
+}
+
+void BlockDecoder::read_row_types(ByteCursor& cursor) {
+  const auto [types] = read_sequences<1>(cursor);
+  if (get_key_change(types[0]) != kNewLeading)
+    throw CorruptDataError("the first row of a block has the type {}", types[0]);
+  uint16_t leading_index = UINT16_MAX;
+  uint16_t peer_index = kRunBlockRowCount - 1;
+  for (uint32_t row = 0, row_count = get_row_count(); row < row_count; ++row) {
+    const auto type = static_cast<uint8_t>(types[row]);
+    columns_.types[row] = type;
+    columns_.leading_indexes[row] = leading_index += get_key_change(type) >= kNewLeading;
+    columns_.peer_indexes[row] = peer_index += get_key_change(type) >= kNewPeer;
+  }
+}
+
+void BlockDecoder::read_transports(ByteCursor& cursor) {
+  decode_groups(ColumnGroup::kRowTypes);
+  auto [services, client_ports, deltas] = read_sequences<3>(cursor);
+  uint64_t transport = 0;
+  for (uint32_t row = 0, row_count = get_row_count(); row < row_count; ++row) {
+    const KeyChange change = get_key_change(columns_.types[row]);
+    const bool is_new = change >= kNewTransport;
+    const uint64_t code = take_value_if(is_new, services);
+    const bool is_delta = (code == 0) & (change == kNewTransport);
+    const uint64_t service = select_value(code == 0, transport >> 16, code - 1);
+    const uint64_t replaced = service << 16 | take_value_if(is_new & !is_delta, client_ports);
+    const uint64_t advanced = transport + take_value_if(is_delta, deltas);
+    transport = select_value(is_new, select_value(is_delta, advanced, replaced), transport);
+    columns_.transports[row] = transport;
+  }
+}
+
+void BlockDecoder::read_peers(ByteCursor& cursor) {
+  decode_groups(ColumnGroup::kRowTypes);
+  auto [highs, deltas, lows] = read_sequences<3>(cursor);
+  const uint64_t ip_version = block_->first_key.leading.ip_version;
+  uint64_t high = 0;
+  for (uint32_t row = 0, row_count = get_row_count(); row < row_count; ++row) {
+    const KeyChange change = get_key_change(columns_.types[row]);
+    high += select_value(change == kNewPeer, take_value_if(change == kNewPeer, deltas), 0);
+    high = select_value(change > kNewPeer, take_value_if(change > kNewPeer, highs), high);
+    const uint32_t index = columns_.peer_indexes[row];
+    columns_.addresses[index] = {ip_version, high, lows[index - kRunBlockRowCount]};
+  }
+}
+
+void BlockDecoder::read_epochs(ByteCursor& cursor) {
+  decode_groups(ColumnGroup::kRowTypes);
+  auto [offsets, deltas] = read_sequences<2>(cursor);
+  uint64_t offset = 0;
+  for (uint32_t row = 0, row_count = get_row_count(); row < row_count; ++row) {
+    const KeyChange change = get_key_change(columns_.types[row]);
+    offset += select_value(change == kNewEpoch, take_value_if(change == kNewEpoch, deltas), 0);
+    offset = select_value(change > kNewEpoch, take_value_if(change > kNewEpoch, offsets), offset);
+    columns_.epoch_offsets[row] = offset;
+  }
+}
+
+void BlockDecoder::read_counters(ByteCursor& cursor) {
+  auto sequences = read_sequences<4>(cursor);
+  BitReader remainders(cursor);
+  for (uint32_t row = 0, row_count = get_row_count(); row < row_count; ++row) {
+    const uint64_t packets = sequences_[0][row];
+    const uint64_t divisor = get_byte_divisor(packets);
+    columns_.packets[row] = packets;
+    columns_.bytes[row] = *sequences[1 + classify_packets(packets)]++ * divisor +
+                          remainders.read_bits(get_remainder_width(divisor));
+  }
+}
+
+void BlockDecoder::read_tcp_flags(ByteCursor& cursor) {
+  decode_groups(ColumnGroup::kRowTypes, ColumnGroup::kCounters);
+  auto sequences = read_sequences<3>(cursor);
+  uint64_t flags = 0;
+  for (uint32_t row = 0, row_count = get_row_count(); row < row_count; ++row) {
+    const bool has_no_flags = (get_key_change(columns_.types[row]) < kNewTransport) & (flags == 0);
+    flags = *sequences[select_value(has_no_flags, 2, columns_.packets[row] > 1)]++;
+    columns_.tcp_flags[row] = flags;
+  }
+}
+
+void BlockDecoder::read_times(ByteCursor& cursor) {
+  decode_groups(ColumnGroup::kEpochs, ColumnGroup::kCounters);
+  auto sequences = read_sequences<5>(cursor);
+  const EpochScale scale = scale_;
+  uint64_t first_us = 0;
+  for (uint32_t row = 0, row_count = get_row_count(); row < row_count; ++row) {
+    const KeyChange change = get_key_change(columns_.types[row]);
+    const uint64_t code = take_value_if(change == kSameEpoch, sequences[0]);
+    const bool is_delay = (change == kSameEpoch) & (code != 0);
+    const uint64_t offset_us =
+        take_value_if(!is_delay, sequences[1 + (change < kNewTransport)]) ^ uint64_t { 1 } << 63;
+    first_us = select_value(is_delay, first_us + code - 1,
+                            scale.get_start_us(columns_.epoch_offsets[row]) + offset_us);
+    columns_.first_us[row] = first_us;
+    columns_.last_us[row] = first_us + *sequences[3 + (columns_.packets[row] > 1)]++;
+  }
+}
+
+void BlockDecoder::read_contexts(ByteCursor& cursor) {
+  decode_groups(ColumnGroup::kEpochs);
+  auto sequences = read_sequences<5>(cursor);
+  DirectionHistory history;
+  std::array<uint32_t, 64> versions{};
+  for (uint32_t row = 0, row_count = get_row_count(); row < row_count; ++row) {
+    const uint64_t code = *sequences[history.begin_row(columns_.types[row])]++;
+    const auto router = static_cast<RouterId>(code - 1);
+    const Context context{decode_hop(take_value_if(code != 0, sequences[2]), router), router,
+                          decode_hop(take_value_if(code != 0, sequences[3]), router)};
+    uint64_t& packed = history.get_value();
+    packed = select_value(code != 0, context.pack(), packed);
+    columns_.contexts[row] = unpack_hops(packed >> 32, packed);
+    columns_.versions[row] = versions[columns_.epoch_offsets[row] % versions.size()] +=
+        decode_zigzag(sequences_[4][row]);
+  }
+}
+
+void BlockDecoder::read_merge_results(ByteCursor& cursor) {
+  const auto [states] = read_sequences<1>(cursor);
+  uint32_t count = 0;
+  for (uint32_t row = 0, row_count = get_row_count(); row < row_count; ++row) {
+    const bool has_values = (states[row] & kHasMergeValuesBit) != 0;
+    count += has_values;
+    columns_.statuses[row] = static_cast<RecordStatus>(std::min<uint64_t>(states[row] & 3, 2));
+    columns_.merge_indexes[row] = has_values * count;
+  }
+  columns_.merge_values.resize(count + 1);
+  for (size_t field = 0; field < kMergeValueCount && count > 0; ++field) {
+    const auto [values] = read_sequences<1>(cursor);
+    for (uint32_t index = 0; index < count; ++index)
+      columns_.merge_values[index + 1][field] = decode_zigzag(values[index]);
+  }
+}
+
+void BlockDecoder::read_record_details(ByteCursor& cursor) {
+  decode_groups(ColumnGroup::kTimes);
+  auto sequences = read_sequences<4>(cursor);
+  DirectionHistory history;
+  uint32_t part_count = 0;
+  for (uint32_t row = 0, row_count = get_row_count(); row < row_count; ++row) {
+    const uint64_t code = *sequences[history.begin_row(columns_.types[row])]++;
+    uint64_t& ttl = history.get_value();
+    columns_.ttls[row] = ttl = select_value(code != 0, code - 1, ttl);
+    columns_.batch_ordinals[row] = sequences_[2][row];
+    columns_.part_offsets[row] = part_count;
+    part_count += std::min<uint64_t>(sequences_[3][row], kMaxPartCount);
+  }
+  columns_.part_offsets[get_row_count()] = part_count;
+  columns_.parts.resize(part_count);
+  if (part_count == 0) return;
+  std::array<std::vector<uint64_t>, 5> values;
+  for (std::vector<uint64_t>& sequence : values) {
+    sequence.resize(part_count);
+    decode_integers(cursor, sequence);
+  }
+  for (uint32_t row = 0, index = 0; row < get_row_count(); ++row) {
+    for (; index < columns_.part_offsets[row + 1]; ++index) {
+      const uint64_t first_us = columns_.first_us[row] + decode_zigzag(values[2][index]);
+      columns_.parts[index] = {{values[0][index], values[1][index], static_cast<int64_t>(first_us),
+                                static_cast<int64_t>(first_us + values[3][index])},
+                               unpack_ttl(values[4][index]),
+                               unpack_lookback_level(values[4][index])};
+    }
+  }
+}
+
+Conversation BlockDecoder::get_conversation(uint32_t row) const {
+  const NumericAddress& peer = columns_.addresses[columns_.peer_indexes[row]];
+  return {columns_.addresses[columns_.leading_indexes[row]], peer.high, peer.low,
+          columns_.transports[row]};
+}
+
+uint32_t BlockDecoder::find_row(const Conversation& key) {
+  decode_groups(ColumnGroup::kLeadingAddresses, ColumnGroup::kTransports, ColumnGroup::kPeers);
+  return find_partition_point(0, get_row_count(),
+                              [&](uint32_t row) { return get_conversation(row) < key; });
+}
+
+void BlockDecoder::append_rows(std::span<const uint32_t> rows, std::vector<RunRow>& output) {
+  using enum ColumnGroup;
+  const BlockColumns& columns = decode_groups(kLeadingAddresses, kTransports, kPeers, kTcpFlags,
+                                              kTimes, kContexts, kMergeResults);
+  const bool has_details = get_order() == RunOrder::kByServer;
+  if (has_details) decode_groups(kRecordDetails);
+  for (const uint32_t row : rows) {
+    RunRow& result =
+        output.emplace_back(RunRow{.conversation = get_conversation(row),
+                                   .counters = {columns.packets[row], columns.bytes[row],
+                                                static_cast<int64_t>(columns.first_us[row]),
+                                                static_cast<int64_t>(columns.last_us[row])},
+                                   .version = columns.versions[row],
+                                   .ttl = has_details ? columns.ttls[row] : 0,
+                                   .batch_ordinal = has_details ? columns.batch_ordinals[row] : 0,
+                                   .context = columns.contexts[row],
+                                   .epoch_offset = columns.epoch_offsets[row],
+                                   .tcp_flags = columns.tcp_flags[row],
+                                   .status = columns.statuses[row],
+                                   .is_reply = (columns.types[row] & kReplyBit) != 0,
+                                   .is_secondary = (columns.types[row] & kSecondaryBit) != 0});
+    const bool has_parts = has_details && columns.part_offsets[row] < columns.part_offsets[row + 1];
+    if (!has_parts && columns.merge_indexes[row] == 0) continue;
+    result.details =
+        std::make_unique<RowDetails>(RowDetails{columns.merge_values[columns.merge_indexes[row]]});
+    if (!has_parts) continue;
+    result.details->parts.assign(columns.parts.begin() + columns.part_offsets[row],
+                                 columns.parts.begin() + columns.part_offsets[row + 1]);
+  }
+}
+
+}  // namespace flowstitch::collector

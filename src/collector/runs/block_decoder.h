@@ -1,0 +1,99 @@
+#pragma once
+
+#include <array>
+#include <span>
+#include <vector>
+
+#include "collector/runs/stripe.h"
+
+namespace flowstitch::collector {
+
+// The decoded values of a block, by row unless stated otherwise.
+struct BlockColumns {
+  template <typename Value>
+  using Values = std::array<Value, kRunBlockRowCount>;
+
+  // The distinct leading addresses, and from kRunBlockRowCount on the peer of each pair.
+  std::array<NumericAddress, 2 * kRunBlockRowCount> addresses;
+  uint32_t leading_count = 0;
+  Values<uint16_t> server_ports;  // Distinct and ascending.
+  uint32_t server_port_count = 0;
+
+  Values<uint8_t> types;
+  // Both are indexes into `addresses`, and belong to ColumnGroup::kRowTypes.
+  Values<uint16_t> leading_indexes;
+  Values<uint16_t> peer_indexes;
+  Values<uint64_t> transports;
+  Values<uint16_t> epoch_offsets;
+  Values<uint64_t> packets;
+  Values<uint64_t> bytes;
+  Values<uint8_t> tcp_flags;
+  Values<uint64_t> first_us;
+  Values<uint64_t> last_us;
+  Values<Context> contexts;
+  Values<uint32_t> versions;
+  Values<RecordStatus> statuses;
+  Values<uint16_t> merge_indexes;
+  std::vector<MergeValues> merge_values;  // The first is all zero.
+  Values<uint32_t> ttls;
+  Values<uint32_t> batch_ordinals;
+  std::array<uint32_t, kRunBlockRowCount + 1> part_offsets;
+  std::vector<RecordPart> parts;
+};
+
+// Decodes the column groups of one block at a time, as they are needed. It takes about 400 KB, so
+// it belongs on the heap. Functions throw CorruptDataError.
+class BlockDecoder {
+ public:
+  // `stripe` must live until the next call.
+  void open_block(StripeReader& stripe, uint32_t block_index, const EpochScale& scale);
+
+  const BlockEntry& get_block() const { return *block_; }
+  uint32_t get_row_count() const { return block_->row_count; }
+  RunOrder get_order() const { return stripe_->get_order(); }
+  const EpochScale& get_scale() const { return scale_; }
+  GroupMask get_decoded_groups() const { return decoded_groups_; }
+
+  // The columns of `groups`, and of those decoded earlier, are valid in the result.
+  template <typename... Groups>
+  const BlockColumns& decode_groups(Groups... groups) {
+    (((decoded_groups_ & get_group_bit(groups)) == 0 ? decode_group(groups) : void()), ...);
+    return columns_;
+  }
+
+  // Requires the addresses and transports.
+  Conversation get_conversation(uint32_t row) const;
+  // The first row whose conversation is not less than `key`, or the row count.
+  uint32_t find_row(const Conversation& key);
+  // Decodes all groups.
+  void append_rows(std::span<const uint32_t> rows, std::vector<RunRow>& output);
+
+ private:
+  using Sequence = std::array<uint64_t, kRunBlockRowCount + 1>;
+
+  void decode_group(ColumnGroup group);
+  // Decodes kCount sequences, and returns their first values.
+  template <size_t kCount>
+  std::array<const uint64_t*, kCount> read_sequences(ByteCursor& cursor);
+  void read_leading_addresses(ByteCursor& cursor);
+  void read_server_ports(ByteCursor& cursor);
+  void read_row_types(ByteCursor& cursor);
+  void read_transports(ByteCursor& cursor);
+  void read_peers(ByteCursor& cursor);
+  void read_epochs(ByteCursor& cursor);
+  void read_counters(ByteCursor& cursor);
+  void read_tcp_flags(ByteCursor& cursor);
+  void read_times(ByteCursor& cursor);
+  void read_contexts(ByteCursor& cursor);
+  void read_merge_results(ByteCursor& cursor);
+  void read_record_details(ByteCursor& cursor);
+
+  StripeReader* stripe_ = nullptr;
+  const BlockEntry* block_ = nullptr;
+  EpochScale scale_;
+  GroupMask decoded_groups_ = 0;
+  BlockColumns columns_;
+  std::array<Sequence, 5> sequences_;
+};
+
+}  // namespace flowstitch::collector

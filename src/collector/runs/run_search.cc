@@ -1,0 +1,289 @@
+#include "collector/runs/run_search.h"
+
+#include <algorithm>
+#include <deque>
+#include <numeric>
+
+#include "collector/runs/run_chunk.h"
+
+namespace flowstitch::collector {
+namespace {
+
+// A task starts the reads of all its stripes before it decodes one, so the disk works on many.
+constexpr size_t kTaskStripeCount = 8;
+constexpr uint64_t kSampledStripeCount = 16;
+// A group that the handler reads in at least one of this many blocks is read for all.
+constexpr uint64_t kPrefetchBlockRatio = 4;
+
+void add_search_tasks(RunOrder order, bool is_by_address, std::span<const StripeEntry> stripes,
+                      std::vector<SearchTask>& tasks) {
+  // A short search is divided further, so that it occupies all threads.
+  const size_t task_size = std::clamp<size_t>(stripes.size() / 16, 1, kTaskStripeCount);
+  for (size_t begin = 0; begin < stripes.size(); begin += task_size) {
+    const auto part = stripes.subspan(begin, std::min(task_size, stripes.size() - begin));
+    tasks.push_back({order, is_by_address, {part.begin(), part.end()}});
+  }
+}
+
+// Those that end at or after `address`.
+std::span<const AddressRange> skip_ranges(std::span<const AddressRange> ranges,
+                                          const NumericAddress& address) {
+  if (ranges.empty() || address <= ranges.front().last) return ranges;
+  return {std::ranges::lower_bound(ranges, address, {}, &AddressRange::last), ranges.end()};
+}
+
+bool is_in_first_range(std::span<const AddressRange> ranges, const NumericAddress& address) {
+  return !ranges.empty() && ranges.front().first <= address;
+}
+
+// Marks the leading addresses of the open block that are in `ranges`. Returns whether any is.
+bool match_leading_addresses(BlockDecoder& decoder, std::span<const AddressRange> ranges,
+                             bool* is_match) {
+  const BlockColumns& columns = decoder.decode_groups(ColumnGroup::kLeadingAddresses);
+  bool has_match = false;
+  for (uint32_t index = 0; index < columns.leading_count; ++index) {
+    ranges = skip_ranges(ranges, columns.addresses[index]);
+    has_match |= is_match[index] = is_in_first_range(ranges, columns.addresses[index]);
+  }
+  return has_match;
+}
+
+std::vector<uint32_t> find_address_blocks(StripeReader& stripe, const StripeEntry& entry,
+                                          std::span<const AddressRange> ranges,
+                                          BlockDecoder& decoder) {
+  std::vector<uint32_t> indexes;
+  const std::span<const BlockEntry> blocks = stripe.get_blocks();
+  std::array<bool, kRunBlockRowCount> is_match;
+  for (uint32_t index = 0; index < blocks.size(); ++index) {
+    const NumericAddress& first = blocks[index].first_key.leading;
+    ranges = skip_ranges(ranges, first);
+    if (!is_in_first_range(ranges, index + 1 < blocks.size() ? blocks[index + 1].first_key.leading
+                                                             : entry.last_address))
+      continue;
+    decoder.open_block(stripe, index, {});
+    if (is_in_first_range(ranges, first) ||
+        match_leading_addresses(decoder, ranges, is_match.data()))
+      indexes.push_back(index);
+  }
+  return indexes;
+}
+
+std::vector<uint32_t> find_port_blocks(StripeReader& stripe, std::span<const uint16_t> ports,
+                                       BlockDecoder& decoder) {
+  std::vector<uint32_t> indexes;
+  const auto has_server_port = [&](uint32_t index) {
+    decoder.open_block(stripe, index, {});
+    const BlockColumns& columns = decoder.decode_groups(ColumnGroup::kServerPorts);
+    const std::span server_ports(columns.server_ports.data(), columns.server_port_count);
+    return std::ranges::any_of(
+        ports, [&](uint16_t port) { return std::ranges::binary_search(server_ports, port); });
+  };
+  for (uint32_t index = 0; index < stripe.get_blocks().size() && !ports.empty(); ++index) {
+    if (stripe.get_blocks()[index].min_client_port <= ports.back() || has_server_port(index))
+      indexes.push_back(index);
+  }
+  return indexes;
+}
+
+void prefetch_server_ports(const Run& run, const StripeEntry& entry) {
+  prefetch_payload(run.get_file(), entry.offset, entry.directory_size);
+  prefetch_payload(run.get_file(), entry.offset + entry.address_end,
+                   entry.port_end - entry.address_end);
+}
+
+// Removes the rows for which `is_kept` is false, without a branch.
+template <typename Predicate>
+void keep_rows(std::vector<uint32_t>& rows, Predicate is_kept) {
+  size_t kept_count = 0;
+  for (const uint32_t row : rows) {
+    rows[kept_count] = row;
+    kept_count += is_kept(row);
+  }
+  rows.resize(kept_count);
+}
+
+}  // namespace
+
+class RunSearch::TaskRunner {
+ public:
+  TaskRunner(RunSearch& search, const Run& run, std::span<const Epoch> epochs,
+             const SearchTask& task)
+      : search_(search), bounds_(search.bounds_), run_(run), task_(task) {
+    if (epochs.size() < run.get_epochs().size()) is_epoch_selected_ = run.mark_epochs(epochs);
+    if (epochs.size() == 1) only_epoch_ = epochs[0];
+  }
+
+  void read_stripes(const ChunkHandler& handle_chunk, bool splits_epochs) {
+    for (const StripeEntry& entry : task_.stripes) {
+      if (bounds_.ports && !task_.is_by_address) {
+        prefetch_server_ports(run_, entry);
+      } else {
+        prefetch_payload(run_.get_file(), entry.offset,
+                         task_.is_by_address ? entry.address_end : entry.directory_size);
+      }
+    }
+    const GroupMask groups = predict_groups();
+    std::deque<std::pair<StripeReader, std::vector<uint32_t>>> stripes;
+    for (const StripeEntry& entry : task_.stripes) {
+      auto& [stripe, blocks] =
+          stripes.emplace_back(StripeReader(run_.get_file(), task_.order, entry), 0);
+      blocks = select_blocks(stripe, entry);
+      stripe.prefetch_groups(blocks, groups);
+    }
+    for (; !stripes.empty(); stripes.pop_front()) {
+      auto& [stripe, blocks] = stripes.front();
+      if (const GroupMask added = predict_groups() & ~groups) stripe.prefetch_groups(blocks, added);
+      stripe.load_groups(blocks, predict_groups());
+      std::array<uint64_t, kColumnGroupCount> decoded_counts{};
+      for (const uint32_t block : blocks) {
+        decoder_->open_block(stripe, block, run_.get_scale());
+        select_rows();
+        pass_rows(handle_chunk, splits_epochs);
+        for (size_t group = 0; group < kColumnGroupCount; ++group)
+          decoded_counts[group] += decoder_->get_decoded_groups() >> group & 1;
+      }
+      for (size_t group = 0; group < kColumnGroupCount; ++group)
+        search_.decoded_counts_[group] += decoded_counts[group];
+      search_.block_count_ += blocks.size();
+    }
+  }
+
+ private:
+  GroupMask predict_groups() const {
+    const uint64_t block_count = search_.block_count_;
+    if (block_count == 0) return kAllGroups;
+    GroupMask groups = 0;
+    for (size_t group = 0; group < kColumnGroupCount; ++group)
+      groups |= (search_.decoded_counts_[group] * kPrefetchBlockRatio >= block_count) << group;
+    return groups;
+  }
+
+  std::vector<uint32_t> select_blocks(StripeReader& stripe, const StripeEntry& entry) {
+    if (task_.is_by_address)
+      return find_address_blocks(stripe, entry, *bounds_.addresses, *decoder_);
+    if (bounds_.ports) return find_port_blocks(stripe, *bounds_.ports, *decoder_);
+    std::vector<uint32_t> blocks(stripe.get_blocks().size());
+    std::iota(blocks.begin(), blocks.end(), 0);
+    return blocks;
+  }
+
+  void select_rows() {
+    using enum ColumnGroup;
+    const BlockColumns& columns = decoder_->decode_groups(kRowTypes);
+    rows_.resize(decoder_->get_row_count());
+    std::iota(rows_.begin(), rows_.end(), 0);
+    if (task_.is_by_address) {
+      std::array<bool, kRunBlockRowCount> is_match{};
+      match_leading_addresses(*decoder_, *bounds_.addresses, is_match.data());
+      keep_rows(rows_, [&](uint32_t row) { return is_match[columns.leading_indexes[row]]; });
+    }
+    if (bounds_.kind == RowKind::kFlows)
+      keep_rows(rows_, [&](uint32_t row) { return (columns.types[row] & kSecondaryBit) == 0; });
+    if (!is_epoch_selected_.empty()) {
+      decoder_->decode_groups(kEpochs);
+      keep_rows(rows_,
+                [&](uint32_t row) { return is_epoch_selected_[columns.epoch_offsets[row]]; });
+    }
+    if (!task_.is_by_address || task_.order != RunOrder::kByClient || rows_.empty()) return;
+    // The order by server has passed on the rows whose two addresses are both searched.
+    decoder_->decode_groups(kPeers);
+    keep_rows(rows_, [&, peer_index = 0, is_kept = false](uint32_t row) mutable {
+      if (std::exchange(peer_index, columns.peer_indexes[row]) == columns.peer_indexes[row])
+        return is_kept;
+      const NumericAddress& peer = columns.addresses[peer_index];
+      return is_kept = !is_in_first_range(skip_ranges(*bounds_.addresses, peer), peer);
+    });
+  }
+
+  void pass_rows(const ChunkHandler& handle_chunk, bool splits_epochs) {
+    if (rows_.empty()) return;
+    if (only_epoch_ || !splits_epochs) {
+      chunk_.set_rows(rows_, only_epoch_);
+      return handle_chunk(chunk_);
+    }
+    const BlockColumns& columns = decoder_->decode_groups(ColumnGroup::kEpochs);
+    const auto get_offset = [&](uint32_t row) { return columns.epoch_offsets[row]; };
+    std::ranges::stable_sort(rows_, {}, get_offset);
+    for (auto begin = rows_.begin(); begin != rows_.end();) {
+      const auto end =
+          std::ranges::upper_bound(begin, rows_.end(), get_offset(*begin), {}, get_offset);
+      chunk_.set_rows({begin, end}, run_.get_scale().first_epoch + get_offset(*begin));
+      handle_chunk(chunk_);
+      begin = end;
+    }
+  }
+
+  RunSearch& search_;
+  const RowBounds& bounds_;
+  const Run& run_;
+  const SearchTask& task_;
+  std::vector<uint8_t> is_epoch_selected_;  // By epoch offset. Empty if all are.
+  std::optional<Epoch> only_epoch_;
+  const std::unique_ptr<BlockDecoder> decoder_ = std::make_unique_for_overwrite<BlockDecoder>();
+  RunChunk chunk_{*decoder_, bounds_.kind};
+  std::vector<uint32_t> rows_;
+};
+
+// The rows of a port are adjacent in one order if few servers offer it, and in the other if few
+// clients scan it.
+RunOrder RunSearch::choose_scan_order(const Run& run) const {
+  if (bounds_.min_bytes >= kLargeFlowBytes) return RunOrder::kLargeFlows;
+  if (!bounds_.ports || run.get_stripe_count(RunOrder::kByServer) < 4 * kSampledStripeCount)
+    return RunOrder::kByServer;
+  const auto decoder = std::make_unique_for_overwrite<BlockDecoder>();
+  const auto count_sampled_blocks = [&](RunOrder order) {
+    std::vector<StripeEntry> samples;
+    for (uint64_t index = 0; index < kSampledStripeCount; ++index) {
+      samples.push_back(
+          run.list_stripes(order, index * run.get_stripe_count(order) / kSampledStripeCount, 1)
+              .at(0));
+      prefetch_server_ports(run, samples.back());
+    }
+    size_t block_count = 0;
+    for (const StripeEntry& entry : samples) {
+      StripeReader stripe(run.get_file(), order, entry);
+      block_count += find_port_blocks(stripe, *bounds_.ports, *decoder).size();
+    }
+    return block_count;
+  };
+  // A block by client is read whole.
+  return 2 * count_sampled_blocks(RunOrder::kByClient) < count_sampled_blocks(RunOrder::kByServer)
+             ? RunOrder::kByClient
+             : RunOrder::kByServer;
+}
+
+std::vector<SearchTask> RunSearch::plan_tasks(const Run& run) const {
+  std::vector<SearchTask> tasks;
+  if (bounds_.addresses) {
+    uint64_t row_count = 0;  // A lower bound.
+    for (const RunOrder order : {RunOrder::kByServer, RunOrder::kByClient}) {
+      std::vector<StripeEntry> stripes;
+      for (const StripeMatch& match : run.find_stripes(order, *bounds_.addresses)) {
+        stripes.push_back(match.entry);
+        row_count += match.is_inside_range ? match.entry.row_count : 0;
+      }
+      add_search_tasks(order, /*is_by_address=*/true, stripes, tasks);
+    }
+    const bool is_large = bounds_.min_bytes >= kLargeFlowBytes;
+    if (row_count <= run.get_row_count(is_large ? RunOrder::kLargeFlows : RunOrder::kByServer))
+      return tasks;
+    tasks.clear();
+  }
+  const RunOrder order = choose_scan_order(run);
+  add_search_tasks(order, /*is_by_address=*/false, run.list_stripes(order), tasks);
+  return tasks;
+}
+
+void RunSearch::run_task(const Run& run, std::span<const Epoch> epochs, const SearchTask& task,
+                         const ChunkHandler& handle_chunk, bool splits_epochs) {
+  TaskRunner(*this, run, epochs, task).read_stripes(handle_chunk, splits_epochs);
+}
+
+void scan_run(const Run& run, std::span<const Epoch> epochs, RowKind kind,
+              const ChunkHandler& handle_chunk) {
+  RunSearch search({kind});
+  for (const SearchTask& task : search.plan_tasks(run))
+    search.run_task(run, epochs, task, handle_chunk);
+}
+
+}  // namespace flowstitch::collector
