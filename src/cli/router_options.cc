@@ -6,9 +6,11 @@ namespace flowstitch {
 void add_role_options(CLI::App& command, router::RouterNodeOptions& options) {
   command.add_option("--name", options.name, "This router's name in the deployment")->required();
   add_node_options(command, options.node);
-  command.add_option("--spool-mib", options.spool_mib, "Disk space for epochs that await upload")
-      ->check(CLI::PositiveNumber)
-      ->capture_default_str();
+  command
+      .add_option("--spool-mib", options.spool_mib,
+                  "Disk space for epochs that await upload (default: 256, or an hour of epochs if "
+                  "that is more)")
+      ->check(CLI::PositiveNumber);
   command
       .add_option("--large-flow-share", options.large_flow_share,
                   "Share of a full table that keeps the largest flows instead of shedding them")

@@ -1,6 +1,7 @@
 add_executable(load_records load_records.cc ipfix_sender.cc)
 add_executable(load_routers load_routers.cc)
-foreach(target load_records load_routers)
+add_executable(upload_bursts upload_bursts.cc)
+foreach(target load_records load_routers upload_bursts)
   target_include_directories(${target} PRIVATE ${PROJECT_SOURCE_DIR})
   target_link_libraries(${target}
                         PRIVATE flowstitch_common_batch flowstitch_common_net

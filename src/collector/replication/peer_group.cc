@@ -21,13 +21,15 @@ static_assert(kMaxObjectBytes < kMaxMessageBytes);
 }  // namespace
 
 PeerGroup::PeerGroup(uint16_t collector_index, const Timing& timing, Transport& transport,
-                     LocalStore& store, ObjectWriter& writer, TaskExecutor& copy_executor)
+                     LocalStore& store, ObjectWriter& writer, const UploadCredits& credits,
+                     TaskExecutor& copy_executor)
     : self_(collector_index % kReplicaCount),
       first_collector_index_(collector_index - self_),
       retry_interval_us_(get_retry_interval_us(timing)),
       transport_(transport),
       store_(store),
       writer_(writer),
+      credits_(credits),
       copy_executor_(copy_executor) {}
 
 std::array<ReplicaIndex, 2> PeerGroup::get_peers() const {
@@ -91,7 +93,8 @@ void PeerGroup::send_fetch_requests(int64_t now_us) {
     for (auto entry = scheduled.begin();
          entry != scheduled.end() && requested.size() < kFetchWindow;) {
       const auto [id, due_us] = *entry++;
-      if (now_us < due_us) continue;
+      // A copy would cross the network beside the router's own upload.
+      if (now_us < due_us || credits_.is_expected_soon(id)) continue;
       scheduled.erase(id);
       if (is_requested(peer, id) || writer_.is_present(id)) continue;
       requested.insert(id);

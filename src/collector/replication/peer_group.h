@@ -4,6 +4,7 @@
 
 #include "collector/replication/object_writer.h"
 #include "collector/replication/replication.pb.h"
+#include "collector/replication/upload_credits.h"
 #include "common/protocol/state_machine.h"
 
 namespace flowstitch::collector {
@@ -21,7 +22,7 @@ inline int64_t get_retry_interval_us(const Timing& timing) {
 class PeerGroup {
  public:
   PeerGroup(uint16_t collector_index, const Timing& timing, Transport& transport, LocalStore& store,
-            ObjectWriter& writer, TaskExecutor& copy_executor);
+            ObjectWriter& writer, const UploadCredits& credits, TaskExecutor& copy_executor);
 
   std::array<ReplicaIndex, 2> get_peers() const;
   uint16_t get_collector_index(ReplicaIndex replica) const {
@@ -84,6 +85,7 @@ class PeerGroup {
   Transport& transport_;
   LocalStore& store_;
   ObjectWriter& writer_;
+  const UploadCredits& credits_;
   TaskExecutor& copy_executor_;
   std::array<uint64_t, kReplicaCount> incarnations_{};
   std::array<FetchQueue, kReplicaCount> queues_;

@@ -17,8 +17,12 @@ Replica::Replica(const ReplicaOptions& options, const ReplicaEnvironment& enviro
       transport_(environment.transport),
       store_(environment.store),
       writer_(store_, environment.write_executor, get_retry_interval_us(timing_),
-              [this](int64_t end_us) { advance_all(end_us); }),
-      peers_(options.collector_index, timing_, transport_, store_, writer_,
+              [this](int64_t end_us, const std::set<ObjectId>& malformed_ids) {
+                refuse_malformed_uploads(malformed_ids);
+                advance_all(end_us);
+              }),
+      credits_(2 * get_retry_interval_us(timing_)),
+      peers_(options.collector_index, timing_, transport_, store_, writer_, credits_,
              environment.copy_executor),
       peer_states_(timing_, store_),
       maintenance_(options.maintenance, timing_, store_, environment.write_executor,
@@ -66,6 +70,7 @@ void Replica::handle_tick(int64_t now_us) {
     if (session.is_finished() && (is_new_vote || idle_us >= interval_us)) session.restart();
   }
   announce_configured_shards(now_us);
+  credits_.expire_credits(now_us);
   advance_all(now_us);
   advance_handover();
   maintenance_.handle_tick(now_us);
@@ -93,6 +98,8 @@ void Replica::collect_metrics(Metrics& metrics) const {
   add_metric("replica_early_deletions_total", "Epochs deleted before their retention age",
              maintenance_.get_retention().get_early_deletion_count());
   add_metric("replica_written_bytes_total", "Bytes made durable", writer_.get_written_bytes());
+  add_metric("replica_offered_bytes", "Size of the batches that wait on routers for a credit",
+             credits_.get_waiting_bytes());
   add_metric("replica_copied_objects_total", "Objects received from other replicas",
              peers_.get_copy_count());
   add_metric("replica_scrubbed_bytes_total", "Bytes verified by scrubbing",
@@ -210,6 +217,7 @@ void Replica::advance_all(int64_t now_us) {
   peers_.send_fetch_requests(now_us);
   peers_.send_requested_copies();
   request_deferred_uploads(now_us);
+  grant_credits(now_us);
   send_acknowledgements();
   finish_reads(now_us);
 }

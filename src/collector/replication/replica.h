@@ -8,6 +8,7 @@
 #include "collector/replication/quorum_result.h"
 #include "collector/replication/read_error_repair.h"
 #include "collector/replication/replica_health.h"
+#include "collector/replication/upload_credits.h"
 #include "common/base/shard_layout.h"
 #include "common/protocol/shard_announcement.h"
 #include "common/protocol/upload.pb.h"
@@ -73,6 +74,11 @@ class Replica final : public StateMachine {
     bool is_premature = false;  // The object is not written.
   };
 
+  struct DeferredUpload {
+    int64_t attempt_us = 0;  // Of the writer's last message.
+    uint32_t size = 0;
+  };
+
   void add_sessions(std::list<SyncSession>& sessions, SyncMode mode, Epoch first, Epoch last);
   bool is_caught_up(Epoch first, Epoch last) const;
   void update_shared_state(int64_t now_us);
@@ -87,6 +93,11 @@ class Replica final : public StateMachine {
   void advance_handover();
 
   void handle_upload(int64_t now_us, NodeId source, const Message& message);
+  void answer_upload(int64_t now_us, NodeId source, const ObjectId& id, const pb::Upload& upload,
+                     const SharedBytes& content);
+  void request_content(int64_t now_us, NodeId writer, const ObjectId& id, uint32_t size);
+  void grant_credits(int64_t now_us);
+  void refuse_malformed_uploads(const std::set<ObjectId>& ids);
   void announce_uploaded_shard(int64_t now_us, const ObjectId& id, const pb::Upload& upload);
   bool has_same_shards(const ObjectId& id, const pb::Upload& upload) const;
   bool has_other_first_epoch(const ObjectId& id, std::string_view content) const;
@@ -95,6 +106,7 @@ class Replica final : public StateMachine {
   bool can_acknowledge(Epoch epoch) const;
   void request_deferred_uploads(int64_t now_us);
   void send_acknowledgements();
+  pb::UploadReply make_upload_reply(const ObjectId& id, pb::UploadReply::Status status) const;
   void send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status,
                          uint16_t expected_shard_count = 0);
 
@@ -121,6 +133,7 @@ class Replica final : public StateMachine {
   Transport& transport_;
   LocalStore& store_;
   ObjectWriter writer_;
+  UploadCredits credits_;
   PeerGroup peers_;
   PeerStates peer_states_;
   Maintenance maintenance_;
@@ -136,7 +149,7 @@ class Replica final : public StateMachine {
   std::list<SyncSession> anti_entropy_sessions_;
   std::list<QuorumRead> reads_;
   std::set<std::pair<ObjectId, NodeId>> unanswered_uploads_;
-  std::map<std::pair<ObjectId, NodeId>, int64_t> uploads_awaiting_peer_;  // With the last attempt.
+  std::map<std::pair<ObjectId, NodeId>, DeferredUpload> uploads_awaiting_peer_;
 
   mutable std::mutex health_mutex_;
   ReplicaHealth health_;

@@ -7,11 +7,13 @@
 #include "common/base/log.h"
 #include "common/batch/batch_reader.h"
 #include "common/protocol/fence.h"
-#include "common/protocol/manifest.pb.h"
 #include "common/protocol/object_ids.h"
 
 namespace flowstitch::collector {
 namespace {
+
+// For the probes of release 0.6.0.
+constexpr uint32_t kAssumedBatchBytes = uint32_t{512} << 10;
 
 bool is_router_object(const ObjectId& id) {
   return id.kind == ObjectKind::kBatch || id.kind == ObjectKind::kManifest;
@@ -29,23 +31,6 @@ bool is_unserved(Epoch epoch, Epoch first_unexpired_epoch) {
   return first_unexpired_epoch > kFirstTimedEpoch && epoch <= first_unexpired_epoch;
 }
 
-// A stored object that cannot be decoded would fail every query or report of its epoch.
-bool is_well_formed(const ObjectId& id, std::string_view content) {
-  try {
-    if (id.kind == ObjectKind::kManifest) parse_proto<pb::Manifest>(content);
-    if (id.kind != ObjectKind::kBatch) return true;
-    const BatchReader reader(content);
-    reader.load_all_sections();
-    const BatchInfo& info = reader.get_info();
-    const ObjectId stated_id{info.epoch, id.kind, info.router, info.incarnation, info.sequence};
-    if (stated_id != id) throw InputError("its content is {}", format_object_id(stated_id));
-    return true;
-  } catch (const Error& error) {
-    log_error("refusing {}: {}", format_object_id(id), error.what());
-    return false;
-  }
-}
-
 }  // namespace
 
 void Replica::handle_upload(int64_t now_us, NodeId source, const Message& message) {
@@ -55,9 +40,25 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
     throw InputError("its certificate does not allow it to write {}", format_object_id(id));
   }
   supersede_incarnation(upload.known_incarnation());
+  if (upload.is_withdrawal()) {
+    credits_.remove_offer(id);
+  } else {
+    if (!upload.is_probe()) credits_.add_content(now_us, id);
+    answer_upload(now_us, source, id, upload, message.payload);
+  }
+  grant_credits(now_us);
+}
+
+void Replica::answer_upload(int64_t now_us, NodeId source, const ObjectId& id,
+                            const pb::Upload& upload, const SharedBytes& content) {
   if (is_deferred(now_us, id)) return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
   if (is_unserved(id.epoch, store_.get_first_retained_epoch())) {
     return send_upload_reply(source, id, pb::UploadReply::REFUSED);
+  }
+  // The object is being written, or was verified at the writer's previous message.
+  if (upload.is_probe() && unanswered_uploads_.contains({id, source}) && writer_.is_present(id) &&
+      !can_acknowledge(id.epoch)) {
+    return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
   }
   const std::optional<ObjectRecord> stored = store_.read_verified_object(id);
   if (stored && stored->info.checksum != upload.checksum() && is_router_object(id)) {
@@ -73,21 +74,58 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
     if (is_refused(id)) return send_upload_reply(source, id, pb::UploadReply::REFUSED);
     // A replica that is cut off from both peers may have missed the revision that adds a shard.
     if (is_router_object(id) && !peer_states_.has_state_since(timing_.get_start_us(id.epoch))) {
-      uploads_awaiting_peer_[{id, source}] = now_us;
+      uploads_awaiting_peer_[{id, source}] = {now_us, upload.size()};
       return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
     }
-    if (!writer_.can_accept(now_us)) return;
-    if (upload.is_probe()) return send_upload_reply(source, id, pb::UploadReply::MISSING);
-    if (!is_well_formed(id, message.payload.view())) {
-      return send_upload_reply(source, id, pb::UploadReply::REFUSED);
+    if (upload.is_probe() || !writer_.can_accept(now_us, id.kind)) {
+      return request_content(now_us, source, id, upload.size());
     }
-    if (has_other_first_epoch(id, message.payload.view())) {
+    if (has_other_first_epoch(id, content.view())) {
       return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
     }
-    writer_.add_object(now_us, id, message.payload, upload.checksum());
+    writer_.add_upload(now_us, id, content, upload.checksum());
   }
+  credits_.remove_offer(id);
   if (!can_acknowledge(id.epoch)) send_upload_reply(source, id, pb::UploadReply::DEFERRED);
   unanswered_uploads_.emplace(id, source);
+}
+
+void Replica::request_content(int64_t now_us, NodeId writer, const ObjectId& id, uint32_t size) {
+  if (id.kind != ObjectKind::kBatch) {
+    if (writer_.can_accept(now_us, id.kind))
+      send_upload_reply(writer, id, pb::UploadReply::MISSING);
+    return;
+  }
+  const bool was_granted = credits_.is_granted(id);  // Then the credit may have been lost.
+  credits_.add_offer(id, size == 0 ? kAssumedBatchBytes : size);
+  if (was_granted) return send_upload_reply(writer, id, pb::UploadReply::MISSING);
+  grant_credits(now_us);
+  if (credits_.is_granted(id)) return;
+  pb::UploadReply reply = make_upload_reply(id, pb::UploadReply::DEFERRED);
+  reply.set_awaits_credit(true);
+  transport_.send_message(writer, make_message(Channel::kUpload, reply));
+}
+
+// A batch may have been copied from a peer since its offer.
+void Replica::grant_credits(int64_t now_us) {
+  while (const auto id = credits_.grant_next_offer(now_us, writer_.get_free_bytes(now_us))) {
+    const NodeId router{Role::kRouter, id->source};
+    if (writer_.is_present(*id)) {
+      credits_.remove_offer(*id);
+      unanswered_uploads_.emplace(*id, router);
+    } else {
+      send_upload_reply(router, *id, pb::UploadReply::MISSING);
+    }
+  }
+}
+
+void Replica::refuse_malformed_uploads(const std::set<ObjectId>& ids) {
+  if (ids.empty()) return;
+  std::erase_if(unanswered_uploads_, [&](const auto& upload) {
+    const auto& [id, writer] = upload;
+    if (ids.contains(id)) send_upload_reply(writer, id, pb::UploadReply::REFUSED);
+    return ids.contains(id);
+  });
 }
 
 // The files may have been copied to routers but to no replica. It takes two routers, so that one
@@ -119,6 +157,7 @@ bool Replica::has_same_shards(const ObjectId& id, const pb::Upload& upload) cons
 bool Replica::has_other_first_epoch(const ObjectId& id, std::string_view content) const {
   const Epoch first_epoch = shards_.first_epochs[shard_];
   if (id.kind != ObjectKind::kBatch || id.epoch > first_epoch) return false;
+  if (!is_well_formed(id, content)) return false;  // It is refused once the writer has seen that.
   const uint16_t batch_shard = BatchReader(content).get_info().shard;
   return id.epoch == first_epoch ? batch_shard != shard_
                                  : batch_shard >= shards_.get_shard_count(id.epoch);
@@ -153,22 +192,37 @@ void Replica::request_deferred_uploads(int64_t now_us) {
   std::erase_if(uploads_awaiting_peer_, [&](const auto& entry) {
     const auto& [id, writer] = entry.first;
     if (!peer_states_.has_state_since(timing_.get_start_us(id.epoch))) {
-      return has_elapsed(now_us, entry.second, timing_.epoch_us);
+      return has_elapsed(now_us, entry.second.attempt_us, timing_.epoch_us);
     }
-    send_upload_reply(writer, id, pb::UploadReply::MISSING);
+    request_content(now_us, writer, id, entry.second.size);
     return true;
   });
 }
 
+// Skips whole epochs, because a backlog may leave many uploads waiting for the catch-up.
 void Replica::send_acknowledgements() {
-  std::erase_if(unanswered_uploads_, [&](const auto& upload) {
-    const auto& [id, writer] = upload;
-    if (writer_.is_pending(id) || !is_caught_up(id.epoch, id.epoch)) return false;
-    if (can_acknowledge(id.epoch) && writer_.get_error().empty() && store_.contains_object(id)) {
-      send_upload_reply(writer, id, pb::UploadReply::DURABLE);
+  for (auto next = unanswered_uploads_.begin(); next != unanswered_uploads_.end();) {
+    const Epoch epoch = next->first.epoch;
+    const auto end = unanswered_uploads_.lower_bound({{epoch + 1, ObjectKind{}}, NodeId{}});
+    if (!is_caught_up(epoch, epoch)) next = end;
+    while (next != end) {
+      const auto [id, writer] = *next++;
+      if (writer_.is_pending(id)) continue;
+      if (store_.contains_object(id) && writer_.get_error().empty() && can_acknowledge(epoch)) {
+        send_upload_reply(writer, id, pb::UploadReply::DURABLE);
+      }
+      unanswered_uploads_.erase({id, writer});
     }
-    return true;
-  });
+  }
+}
+
+pb::UploadReply Replica::make_upload_reply(const ObjectId& id,
+                                           pb::UploadReply::Status status) const {
+  pb::UploadReply reply;
+  reply.set_id(encode_object_id(id));
+  reply.set_status(status);
+  for (const uint64_t incarnation : peers_.get_incarnations()) reply.add_incarnations(incarnation);
+  return reply;
 }
 
 void Replica::send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadReply::Status status,
@@ -176,11 +230,9 @@ void Replica::send_upload_reply(NodeId writer, const ObjectId& id, pb::UploadRep
   CHECK_INVARIANT(status != pb::UploadReply::DURABLE || (!writer_.is_pending(id) && !handover_),
                   "{} is acknowledged before its fsync or after the handover",
                   format_object_id(id));
-  pb::UploadReply reply;
-  reply.set_id(encode_object_id(id));
-  reply.set_status(status);
+  if (status != pb::UploadReply::MISSING) credits_.remove_offer(id);
+  pb::UploadReply reply = make_upload_reply(id, status);
   reply.set_expected_shard_count(expected_shard_count);
-  for (const uint64_t incarnation : peers_.get_incarnations()) reply.add_incarnations(incarnation);
   transport_.send_message(writer, make_message(Channel::kUpload, reply));
 }
 

@@ -1,7 +1,5 @@
 #include "common/net/connection.h"
 
-#include <netinet/tcp.h>
-
 #include <boost/asio/dispatch.hpp>
 #include <boost/asio/read.hpp>
 #include <boost/asio/write.hpp>
@@ -11,6 +9,7 @@
 
 #include "common/config/certificate.h"
 #include "common/net/release_negotiation.h"
+#include "common/net/socket_options.h"
 #include "common/protocol/state_machine.h"
 
 namespace flowstitch {
@@ -21,20 +20,8 @@ static_assert(std::endian::native == std::endian::little);
 constexpr uint16_t kWireVersion = 1;
 constexpr int64_t kConnectTimeoutUs = 2 * kSecondUs;
 constexpr int64_t kHandshakeTimeoutUs = 20 * kSecondUs;
-
-// A silent peer is dropped early: after a long partition, a new connection delivers at once,
-// whereas the old one waits for its exponentially delayed retransmission.
-void configure_socket(int descriptor) {
-  const auto set_option = [&](int level, int option, int value) {
-    setsockopt(descriptor, level, option, &value, sizeof(value));
-  };
-  set_option(IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(SOL_SOCKET, SO_KEEPALIVE, 1);
-  // The user timeout also ends keepalive probing, so it must leave time for several probes.
-  set_option(IPPROTO_TCP, TCP_KEEPIDLE, /*seconds*/ 5);
-  set_option(IPPROTO_TCP, TCP_KEEPINTVL, /*seconds*/ 1);
-  set_option(IPPROTO_TCP, TCP_USER_TIMEOUT, /*milliseconds*/ 8000);
-}
+// Asio writes each TLS record on its own, which would send short segments.
+constexpr size_t kMinCorkedBytes = size_t{32} << 10;
 
 }  // namespace
 
@@ -87,6 +74,20 @@ void Connection::close(const std::string& reason) {
 void Connection::close_if_revoked() {
   asio::post(stream_.get_executor(), [self = shared_from_this()] {
     if (self->is_established_) self->check_peer_key();
+  });
+}
+
+// After a long partition, a new connection delivers at once, whereas the old one waits for its
+// exponentially delayed retransmission. TCP_USER_TIMEOUT would also drop a peer that reads slowly.
+void Connection::close_if_silent(int64_t monotonic_us) {
+  asio::post(stream_.get_executor(), [this, self = shared_from_this(), monotonic_us] {
+    if (!is_established_) return;
+    const uint32_t segment_count = count_received_segments(stream_.next_layer().native_handle());
+    if (std::exchange(received_segment_count_, segment_count) != segment_count) {
+      last_segment_us_ = monotonic_us;
+    } else if (monotonic_us - last_segment_us_ >= kSilenceTimeoutUs) {
+      close_socket("Connection timed out");
+    }
   });
 }
 
@@ -227,7 +228,10 @@ void Connection::write_next_message() {
   const std::array<asio::const_buffer, 3> buffers{
       asio::buffer(&outgoing_prefix_, sizeof(FramePrefix)), asio::buffer(message.payload.view()),
       asio::buffer(message.header.view())};
-  asio::async_write(stream_, buffers, make_handler([this](size_t written_bytes) {
+  const bool is_corked = asio::buffer_size(buffers) >= kMinCorkedBytes;
+  if (is_corked) set_socket_cork(stream_.next_layer().native_handle(), true);
+  asio::async_write(stream_, buffers, make_handler([this, is_corked](size_t written_bytes) {
+                      if (is_corked) set_socket_cork(stream_.next_layer().native_handle(), false);
                       queued_bytes_ -= written_bytes;
                       queue_.pop_front();
                       if (!queue_.empty()) write_next_message();

@@ -48,6 +48,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send_message(Message message);
   void close(const std::string& reason);
   void close_if_revoked();
+  // Call it once per second, with the time of CLOCK_MONOTONIC.
+  void close_if_silent(int64_t monotonic_us);
 
   size_t get_queued_bytes() const { return queued_bytes_; }
   // Empty on the server side until the handshake ends.
@@ -95,6 +97,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::vector<asio::ip::tcp::endpoint> endpoints_;  // The one being connected, then untried ones.
   bool is_established_ = false;
   bool is_closed_ = false;
+  uint32_t received_segment_count_ = 0;
+  int64_t last_segment_us_ = 0;  // When close_if_silent last saw that count change.
   FramePrefix incoming_prefix_;
   Message incoming_message_;
   FramePrefix outgoing_prefix_;

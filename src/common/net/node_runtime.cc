@@ -112,6 +112,7 @@ class NodeRuntime::Implementation final : public Transport {
     for (StateMachine* machine : machines_) machine->handle_tick(get_time_us());
     options_.host->flush_messages(transport_);
     transport_.close_revoked_connections();
+    transport_.close_silent_connections();
     tick_timer_.async_wait([this, interval_us](ErrorCode error) {
       if (!error) deliver_tick(interval_us);
     });

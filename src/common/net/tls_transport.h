@@ -28,6 +28,8 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   void collect_metrics(Metrics& metrics) const;
   // Applies changes of access.toml. Call it at least once per second.
   void close_revoked_connections();
+  // Call it at least once per second.
+  void close_silent_connections();
   // Later handshakes use the present certificate and nodes. Closes the connections to peers whose
   // address has changed. Throws Error, and changes nothing, if it cannot listen or load a file.
   void apply_deployment(const Deployment& deployment);
@@ -65,6 +67,7 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   Acceptors acceptors_;
   std::map<NodeId, Peer> peers_;
   std::map<const Connection*, std::shared_ptr<Connection>> open_connections_;
+  int64_t last_silence_check_us_ = 0;
   int64_t last_rejection_log_us_ = 0;
   uint64_t rejected_connection_count_ = 0;
   uint64_t discarded_message_count_ = 0;

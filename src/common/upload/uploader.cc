@@ -13,9 +13,10 @@
 namespace flowstitch {
 namespace {
 
-// Limits on the unanswered uploads to one collector. The byte limit bounds a router's memory.
-constexpr uint64_t kWindowBytes = uint64_t{768} << 10;
-constexpr size_t kWindowObjectCount = 64;
+using Stage = TransferQueue::Stage;
+
+// Bounds a router's memory. The socket's buffer holds what is in flight.
+constexpr uint64_t kMaxQueuedBytesPerCollector = uint64_t{768} << 10;
 
 int64_t get_probe_interval_us(const Timing& timing) {
   return std::min(timing.epoch_us / 20, kSecondUs);
@@ -47,8 +48,8 @@ Uploader::Uploader(const UploaderOptions& options, Transport& transport,
       transport_(transport),
       handle_result_(std::move(handle_result)),
       executor_(executor),
-      spool_(disk, executor, options.source),
-      collectors_(size_t{options.shards.get_shard_count()} * kReplicaCount) {
+      spool_(disk, executor, options.source) {
+  add_collectors();
   for (const auto& [group_id, group] : spool_.get_groups()) start_loaded_group(0, group_id);
 }
 
@@ -57,46 +58,83 @@ Uploader::Uploader(const UploaderOptions& options, Transport& transport,
 void Uploader::start_loaded_group(int64_t now_us, Spool::GroupId group_id) {
   for (const ObjectLocation& object : spool_.get_groups().at(group_id).objects) {
     last_delayed_epoch_ = std::max(last_delayed_epoch_, object.info.id.epoch);
-    if (!uploads_.contains(object.info.id)) continue;
-    const Spool::GroupId other_id = uploads_.at(object.info.id).group_id;
+    const auto other = uploads_.find(object.info.id);
+    if (other == uploads_.end() || other->second.early_content) continue;
+    const Spool::GroupId other_id = other->second.group_id;
     if (other_id > group_id) return spool_.remove_group(group_id);
     remove_group(other_id);
   }
   start_group(now_us, group_id);
 }
 
+void Uploader::add_collectors() {
+  collectors_.resize(size_t{options_.shards.get_shard_count()} * kReplicaCount,
+                     {TransferQueue(get_probe_interval_us(options_.timing))});
+}
+
+ObjectInfo Uploader::make_object_info(const UploadObject& upload) const {
+  const auto& [id, content] = upload.object;
+  const auto known = uploads_.find(id);
+  const bool has_known_checksum = known != uploads_.end() && known->second.early_content &&
+                                  known->second.early_content->data() == content.data() &&
+                                  known->second.info.size == content.size();
+  return {id,
+          has_known_checksum ? known->second.info.checksum : compute_checksum(content.view()),
+          static_cast<uint32_t>(content.size()),
+          upload.record_count,
+          upload.shard,
+          std::min(upload.known_shard_count, options_.shards.get_shard_count(id.epoch + 1))};
+}
+
 void Uploader::add_group(int64_t now_us, std::vector<UploadObject> objects) {
   std::vector<ObjectRecord> records;
-  for (auto& [object, shard, record_count, known_shard_count] : objects) {
-    const ObjectInfo info{
-        object.id,
-        compute_checksum(object.content.view()),
-        static_cast<uint32_t>(object.content.size()),
-        record_count,
-        shard,
-        std::min(known_shard_count, options_.shards.get_shard_count(object.id.epoch + 1))};
-    records.push_back({info, std::move(object.content)});
-    if (uploads_.contains(info.id)) {
-      drop_group(now_us, uploads_.at(info.id).group_id, "a newer object has the same id");
+  for (UploadObject& upload : objects) {
+    const ObjectInfo info = make_object_info(upload);
+    records.push_back({info, std::move(upload.object.content)});
+    const auto other = uploads_.find(info.id);
+    if (other != uploads_.end() && !other->second.early_content) {
+      drop_group(now_us, other->second.group_id, "a newer object has the same id");
     }
   }
   start_group(now_us, spool_.add_group(std::move(records)));
 }
 
+void Uploader::update_delayed_epoch(Epoch added_epoch) {
+  if (std::any_of(uploads_.begin(), uploads_.lower_bound({added_epoch}),
+                  [](const auto& entry) { return !entry.second.has_result; })) {
+    last_delayed_epoch_ = std::max(last_delayed_epoch_, added_epoch);
+  }
+}
+
+bool Uploader::is_spool_full() const {
+  if (groups_.size() <= 1 || spool_.get_total_bytes() <= options_.max_spool_bytes) return false;
+  const std::vector<ObjectLocation>& oldest = spool_.get_groups().begin()->second.objects;
+  if (oldest.empty()) return true;
+  const Epoch age = uploads_.rbegin()->first.epoch - oldest.front().info.id.epoch;
+  return age >= static_cast<Epoch>(options_.min_spool_period_us / options_.timing.epoch_us);
+}
+
+void Uploader::add_early_batch(int64_t now_us, UploadObject batch) {
+  const ObjectInfo info = make_object_info(batch);
+  if (uploads_.contains(info.id)) return;  // An earlier process has spooled it.
+  update_delayed_epoch(info.id.epoch);
+  Upload& upload = uploads_[info.id];
+  upload.info = info;
+  upload.early_content = std::move(batch.object.content);
+  add_destinations(upload);
+  enqueue_upload(upload);
+  send_queued(now_us);
+}
+
 void Uploader::add_objects(int64_t now_us, std::vector<UploadObject> objects) {
   for (const UploadObject& upload : objects) {
     const ObjectId& id = upload.object.id;
-    if (std::any_of(uploads_.begin(), uploads_.lower_bound({id.epoch}),
-                    [](const auto& entry) { return !entry.second.has_result; })) {
-      last_delayed_epoch_ = std::max(last_delayed_epoch_, id.epoch);
-    }
+    update_delayed_epoch(id.epoch);
     if (id.kind == ObjectKind::kManifest)
       first_manifest_epochs_.try_emplace(id.incarnation, id.epoch);
   }
   add_group(now_us, std::move(objects));
-  while (groups_.size() > 1 && spool_.get_total_bytes() > options_.max_spool_bytes) {
-    drop_group(now_us, groups_.begin()->first, "the spool is full");
-  }
+  while (is_spool_full()) drop_group(now_us, groups_.begin()->first, "the spool is full");
   while (const auto group_id = spool_.find_group_over_memory_limit(options_.max_memory_bytes)) {
     drop_group(now_us, *group_id, "the spool cannot be written");
   }
@@ -105,14 +143,15 @@ void Uploader::add_objects(int64_t now_us, std::vector<UploadObject> objects) {
 
 void Uploader::set_shards(const ShardLayout& shards) {
   const ShardLayout former = std::exchange(options_.shards, shards);
-  collectors_.resize(size_t{shards.get_shard_count()} * kReplicaCount);
+  add_collectors();
   for (auto& [id, upload] : uploads_) {
     if (former.get_shard_count(id.epoch + 1) == shards.get_shard_count(id.epoch + 1)) continue;
     add_destinations(upload);
-    const GroupProgress& group = groups_.at(upload.group_id);
-    const bool is_withheld = std::ranges::count(group.waiting_manifests, id) > 0 ||
-                             (id.kind == ObjectKind::kManifest && group.has_failure);
-    if (!is_withheld) enqueue_upload(upload);
+    if (id.kind == ObjectKind::kManifest) {
+      const GroupProgress& group = groups_.at(upload.group_id);
+      if (group.has_failure || std::ranges::count(group.waiting_manifests, id) > 0) continue;
+    }
+    enqueue_upload(upload);
   }
 }
 
@@ -159,24 +198,19 @@ void Uploader::handle_message(int64_t now_us, NodeId source, const Message& mess
     uint64_t& incarnation = collectors_[source.index - replica + index].incarnation;
     incarnation = std::max(incarnation, reply.incarnations(index));
   }
+  collectors_[source.index].transfers.add_reply();
   const auto entry = uploads_.find(decode_object_id(reply.id()));
-  if (entry == uploads_.end() || !entry->second.replies.contains(source.index)) return;
+  if (entry == uploads_.end() || !entry->second.replies.contains(source.index)) {
+    if (reply.status() == pb::UploadReply::MISSING) send_withdrawal(source, reply.id());
+    return;
+  }
   Upload& upload = entry->second;
-  Collector& collector = collectors_[source.index];
-  cancel_transfer(collector, upload);
   upload.replies[source.index] = {
       reply.status() == pb::UploadReply::DURABLE ? reply.incarnations(replica) : 0,
       reply.status() == pb::UploadReply::REFUSED,
       reply.expected_shard_count() != 0 && reply.expected_shard_count() != upload.info.shard_count};
-  if (reply.status() == pb::UploadReply::MISSING || reply.status() == pb::UploadReply::DURABLE) {
-    add_acceptance(upload, source.index);
-  }
   may_have_split_ |= needs_split(upload.info);
-  if (reply.status() == pb::UploadReply::MISSING &&
-      !upload.postponed_collectors.contains(source.index)) {
-    collector.queued.insert(upload.info.id);
-  }
-  if (reply.status() == pb::UploadReply::DEFERRED) collector.deferred[upload.info.id] = now_us;
+  update_transfer(now_us, source.index, upload, reply);
   evaluate_replies(now_us, upload);
   send_queued(now_us);
   deliver_results(now_us);
@@ -200,11 +234,8 @@ void Uploader::handle_tick(int64_t now_us) {
   for (const Spool::GroupId group_id : finished_ids) {
     if (groups_.contains(group_id)) finish_group(now_us, group_id);
   }
-  for (uint16_t index = 0; index < collectors_.size(); ++index) {
-    send_probes(now_us, index, collectors_[index].in_flight);
-    send_probes(now_us, index, collectors_[index].deferred);
-  }
   send_queued(now_us);
+  for (uint16_t index = 0; index < collectors_.size(); ++index) send_probes(now_us, index);
   deliver_results(now_us);
 }
 
@@ -221,8 +252,19 @@ void Uploader::collect_metrics(Metrics& metrics) const {
 void Uploader::start_group(int64_t now_us, Spool::GroupId group_id) {
   const std::vector<ObjectLocation>& objects = spool_.get_groups().at(group_id).objects;
   GroupProgress& group = groups_[group_id] = {objects.size()};
+  std::vector<Upload*> early_uploads;
   for (size_t index = 0; index < objects.size(); ++index) {
     const ObjectInfo& info = objects[index].info;
+    if (const auto early = uploads_.find(info.id); early != uploads_.end()) {
+      if (early->second.info.checksum == info.checksum) {
+        early->second.group_id = group_id;
+        early->second.object_index = index;
+        early->second.early_content.reset();
+        early_uploads.push_back(&early->second);
+        continue;
+      }
+      remove_upload(info.id);
+    }
     Upload& upload = uploads_[info.id] = {group_id, index, info};
     add_destinations(upload);
     if (info.id.kind == ObjectKind::kManifest) {
@@ -231,6 +273,7 @@ void Uploader::start_group(int64_t now_us, Spool::GroupId group_id) {
       enqueue_upload(upload);
     }
   }
+  for (Upload* upload : early_uploads) evaluate_replies(now_us, *upload);
   enqueue_manifests(now_us, group);
 }
 
@@ -260,7 +303,7 @@ void Uploader::add_destinations(Upload& upload) {
     upload.replies.try_emplace(index);
     if (!is_only_probed && must_follow_added_shard(options_.shards, info.id, shard)) {
       upload.postponed_collectors.insert(index);
-      cancel_transfer(collectors_[index], upload);
+      collectors_[index].transfers.remove_object(info.id);
     }
   }
 }
@@ -308,17 +351,20 @@ void Uploader::remove_group(Spool::GroupId group_id) {
 
 void Uploader::forget_group(Spool::GroupId group_id) {
   for (const ObjectLocation& object : spool_.get_groups().at(group_id).objects) {
-    const auto entry = uploads_.find(object.info.id);
-    for (Collector& collector : collectors_) cancel_transfer(collector, entry->second);
-    uploads_.erase(entry);
+    remove_upload(object.info.id);
   }
   groups_.erase(group_id);
+}
+
+void Uploader::remove_upload(const ObjectId& id) {
+  for (Collector& collector : collectors_) collector.transfers.remove_object(id);
+  uploads_.erase(id);
 }
 
 void Uploader::enqueue_upload(const Upload& upload) {
   for (const auto& [index, reply] : upload.replies) {
     if (!upload.postponed_collectors.contains(index))
-      collectors_[index].queued.insert(upload.info.id);
+      collectors_[index].transfers.add_object(upload.info.id);
   }
 }
 
@@ -335,23 +381,22 @@ bool Uploader::needs_probe(const Upload& upload, uint16_t collector_index) const
          std::ranges::count_if(upload.accepting_collectors, is_in_shard) < kQuorumSize;
 }
 
-void Uploader::add_acceptance(Upload& upload, uint16_t collector_index) {
-  const bool was_probing = needs_probe(upload, collector_index);
-  upload.accepting_collectors.insert(collector_index);
-  if (!was_probing || needs_probe(upload, collector_index)) return;
-  for (const uint16_t index : upload.accepting_collectors) {
-    if (index / kReplicaCount == collector_index / kReplicaCount &&
-        upload.replies.at(index).acknowledged_incarnation == 0 &&
-        !upload.postponed_collectors.contains(index)) {
-      collectors_[index].queued.insert(upload.info.id);
-    }
+void Uploader::update_transfer(int64_t now_us, uint16_t collector_index, Upload& upload,
+                               const pb::UploadReply& reply) {
+  TransferQueue& transfers = collectors_[collector_index].transfers;
+  const ObjectId& id = upload.info.id;
+  const bool is_missing = reply.status() == pb::UploadReply::MISSING;
+  if (is_missing || reply.awaits_credit() || reply.status() == pb::UploadReply::DURABLE) {
+    upload.accepting_collectors.insert(collector_index);
   }
-}
-
-void Uploader::cancel_transfer(Collector& collector, const Upload& upload) {
-  collector.queued.erase(upload.info.id);
-  collector.deferred.erase(upload.info.id);
-  if (collector.in_flight.erase(upload.info.id) > 0) collector.in_flight_bytes -= upload.info.size;
+  if (reply.status() == pb::UploadReply::DEFERRED) {
+    transfers.set_stage(now_us, id, reply.awaits_credit() ? Stage::kOffered : Stage::kDeferred);
+  } else if (!is_missing || upload.postponed_collectors.contains(collector_index)) {
+    transfers.remove_object(id);
+  } else if (!transfers.has_stage(id, Stage::kSent)) {
+    // In that stage, the reply is to a probe that preceded the content.
+    transfers.set_stage(now_us, id, Stage::kGranted);
+  }
 }
 
 void Uploader::evaluate_replies(int64_t now_us, Upload& upload) {
@@ -362,7 +407,7 @@ void Uploader::evaluate_replies(int64_t now_us, Upload& upload) {
     if (reply.acknowledged_incarnation != 0 &&
         reply.acknowledged_incarnation < collector.incarnation) {
       reply = {};
-      collector.queued.insert(upload.info.id);
+      collector.transfers.add_object(upload.info.id);
     }
     acknowledgement_counts[index / kReplicaCount] += reply.acknowledged_incarnation != 0;
     refusal_counts[index / kReplicaCount] += reply.is_refusal;
@@ -373,9 +418,10 @@ void Uploader::evaluate_replies(int64_t now_us, Upload& upload) {
   };
   if (std::ranges::all_of(acknowledgement_counts, is_quorum_or_postponed)) {
     for (const uint16_t index : std::exchange(upload.postponed_collectors, {})) {
-      collectors_[index].queued.insert(upload.info.id);
+      collectors_[index].transfers.add_object(upload.info.id);
     }
   }
+  if (upload.early_content) return;
   if (std::ranges::all_of(acknowledgement_counts, is_quorum)) {
     finish_upload(now_us, upload, "");
   } else if (std::ranges::any_of(refusal_counts, is_quorum)) {
@@ -442,53 +488,60 @@ void Uploader::enqueue_manifests(int64_t now_us, GroupProgress& group) {
   }
 }
 
-void Uploader::send_probes(int64_t now_us, uint16_t collector_index,
-                           std::map<ObjectId, int64_t>& send_times) {
-  if (send_times.empty() ||
-      transport_.get_queued_bytes({Role::kCollector, collector_index}) >= kWindowBytes) {
-    return;
-  }
-  for (auto& [id, sent_us] : send_times) {
-    if (!has_elapsed(now_us, sent_us, get_probe_interval_us(options_.timing))) continue;
-    sent_us = now_us;
+bool Uploader::is_congested(uint16_t collector_index) const {
+  return transport_.get_queued_bytes({Role::kCollector, collector_index}) >=
+         kMaxQueuedBytesPerCollector;
+}
+
+void Uploader::send_probes(int64_t now_us, uint16_t collector_index) {
+  if (is_congested(collector_index)) return;
+  for (const ObjectId& id : collectors_[collector_index].transfers.take_due_probes(now_us)) {
     send_upload(collector_index, uploads_.at(id).info, std::nullopt);
   }
 }
 
-// Sends the newest epoch first, so that a backlog does not delay the current report.
 void Uploader::send_queued(int64_t now_us) {
   for (uint16_t index = 0; index < collectors_.size(); ++index) {
-    Collector& collector = collectors_[index];
-    while (!collector.queued.empty() && collector.in_flight_bytes < kWindowBytes &&
-           collector.in_flight.size() < kWindowObjectCount &&
-           transport_.get_queued_bytes({Role::kCollector, index}) < kWindowBytes) {
-      Upload& upload = uploads_.at(*collector.queued.rbegin());
-      cancel_transfer(collector, upload);
-      if (needs_split(upload.info)) {
-        collector.deferred[upload.info.id] = now_us;
-      } else if (needs_probe(upload, index)) {
-        collector.deferred[upload.info.id] = now_us;
-        if (!upload.accepting_collectors.contains(index))
-          send_upload(index, upload.info, std::nullopt);
-      } else {
-        send_content(now_us, index, upload);
-      }
+    const TransferQueue& transfers = collectors_[index].transfers;
+    for (auto id = transfers.find_next_object(); id && !is_congested(index);
+         id = transfers.find_next_object()) {
+      send_next_message(now_us, index, uploads_.at(*id));
+    }
+    for (const ObjectId& id : transfers.list_granted_objects()) {
+      if (!is_congested(index)) send_next_message(now_us, index, uploads_.at(id));
     }
   }
 }
 
+// `upload` is waiting or granted.
+void Uploader::send_next_message(int64_t now_us, uint16_t collector_index, Upload& upload) {
+  TransferQueue& transfers = collectors_[collector_index].transfers;
+  const ObjectId& id = upload.info.id;
+  if (needs_split(upload.info)) {
+    transfers.set_stage(now_us, id, Stage::kDeferred);
+  } else if (id.kind == ObjectKind::kBatch && !transfers.has_stage(id, Stage::kGranted)) {
+    transfers.set_stage(now_us, id, Stage::kOffered);
+    send_upload(collector_index, upload.info, std::nullopt);
+  } else if (!needs_probe(upload, collector_index)) {
+    send_content(now_us, collector_index, upload);
+  }
+}
+
 void Uploader::send_content(int64_t now_us, uint16_t collector_index, Upload& upload) {
-  Collector& collector = collectors_[collector_index];
-  std::optional<SharedBytes> content;
+  TransferQueue& transfers = collectors_[collector_index].transfers;
+  std::optional<SharedBytes> content = upload.early_content;
   try {
-    content = spool_.read_content(upload.group_id, upload.object_index);
+    if (!content) content = spool_.read_content(upload.group_id, upload.object_index);
   } catch (const Error& error) {
-    collector.deferred[upload.info.id] = now_us;  // The reply to a probe repeats the read.
+    // The reply to a probe repeats the read.
+    transfers.set_stage(now_us, upload.info.id, Stage::kDeferred);
     return log_read_error(upload.group_id, error.what());
   }
-  if (!content) return finish_upload(now_us, upload, "the spool is damaged");
-  collector.in_flight[upload.info.id] = now_us;
-  collector.in_flight_bytes += upload.info.size;
+  if (!content) {
+    transfers.remove_object(upload.info.id);
+    return finish_upload(now_us, upload, "the spool is damaged");
+  }
+  transfers.set_stage(now_us, upload.info.id, Stage::kSent);
   send_upload(collector_index, upload.info, std::move(content));
 }
 
@@ -497,11 +550,20 @@ void Uploader::send_upload(uint16_t collector_index, const ObjectInfo& info,
   pb::Upload upload;
   upload.set_id(encode_object_id(info.id));
   upload.set_checksum(info.checksum);
+  upload.set_size(info.size);
   upload.set_is_probe(!content);
   upload.set_known_incarnation(collectors_[collector_index].incarnation);
   upload.set_shard_count(info.shard_count);
   transport_.send_message({Role::kCollector, collector_index},
                           make_message(Channel::kUpload, upload, content.value_or(SharedBytes())));
+}
+
+void Uploader::send_withdrawal(NodeId collector, const std::string& encoded_id) {
+  if (transport_.get_peer_release(collector) < Release::kVersion7) return;
+  pb::Upload upload;
+  upload.set_id(encoded_id);
+  upload.set_is_withdrawal(true);
+  transport_.send_message(collector, make_message(Channel::kUpload, upload));
 }
 
 void Uploader::deliver_results(int64_t now_us) {

@@ -8,8 +8,13 @@
 #include "common/base/shard_layout.h"
 #include "common/protocol/state_machine.h"
 #include "common/upload/spool.h"
+#include "common/upload/transfer_queue.h"
 
 namespace flowstitch {
+
+namespace pb {
+class UploadReply;
+}
 
 struct UploaderOptions {
   Timing timing;
@@ -21,6 +26,8 @@ struct UploaderOptions {
   uint64_t shard_seed = 0;  // Needed for batches only.
   // If set, spooled objects with another ObjectId::source stay on the disk and are not uploaded.
   std::optional<uint16_t> source;
+  // The objects of this long a period, up to the newest one, may exceed max_spool_bytes.
+  int64_t min_spool_period_us = 0;
 };
 
 struct UploadObject {
@@ -52,6 +59,10 @@ class Uploader final : public StateMachine {
   // after the manifests that earlier incarnations wrote for its epoch and the preceding one. If it
   // fails, its counters are uploaded in a manifest of their own.
   void add_objects(int64_t now_us, std::vector<UploadObject> objects);
+
+  // Starts to send a batch that a later call of add_objects will include. Until then, the batch is
+  // not spooled and has no result.
+  void add_early_batch(int64_t now_us, UploadObject batch);
 
   // `shards` has the former shards, and possibly more. Pending objects go to those too.
   void set_shards(const ShardLayout& shards);
@@ -89,6 +100,7 @@ class Uploader final : public StateMachine {
     std::set<uint16_t> postponed_collectors;
     std::set<uint16_t> accepting_collectors;  // They have answered MISSING or DURABLE.
     bool has_result = false;
+    std::optional<SharedBytes> early_content;  // Set until an early batch has its group.
   };
 
   struct GroupProgress {
@@ -101,13 +113,14 @@ class Uploader final : public StateMachine {
   };
 
   struct Collector {
-    std::set<ObjectId> queued;
-    std::map<ObjectId, int64_t> in_flight;  // With the time of the last send.
-    std::map<ObjectId, int64_t> deferred;   // The same, but outside the window.
-    uint64_t in_flight_bytes = 0;
+    TransferQueue transfers;
     uint64_t incarnation = 0;  // The greatest that any replica has reported.
   };
 
+  void add_collectors();
+  ObjectInfo make_object_info(const UploadObject& upload) const;
+  void update_delayed_epoch(Epoch added_epoch);
+  bool is_spool_full() const;
   void add_group(int64_t now_us, std::vector<UploadObject> objects);
   void start_loaded_group(int64_t now_us, Spool::GroupId group_id);
   void start_group(int64_t now_us, Spool::GroupId group_id);
@@ -118,21 +131,24 @@ class Uploader final : public StateMachine {
   void log_read_error(Spool::GroupId group_id, std::string_view reason);
   void remove_group(Spool::GroupId group_id);
   void forget_group(Spool::GroupId group_id);  // It stays in the spool.
+  void remove_upload(const ObjectId& id);
   void enqueue_upload(const Upload& upload);
   bool needs_probe(const Upload& upload, uint16_t collector_index) const;
-  void add_acceptance(Upload& upload, uint16_t collector_index);
-  void cancel_transfer(Collector& collector, const Upload& upload);
+  void update_transfer(int64_t now_us, uint16_t collector_index, Upload& upload,
+                       const pb::UploadReply& reply);
   void evaluate_replies(int64_t now_us, Upload& upload);
   // `failure_reason` is empty if the object is saved.
   void finish_upload(int64_t now_us, Upload& upload, std::string_view failure_reason);
   bool has_pending_predecessor(const ObjectId& manifest_id) const;
   void enqueue_manifests(int64_t now_us, GroupProgress& group);
-  void send_probes(int64_t now_us, uint16_t collector_index,
-                   std::map<ObjectId, int64_t>& send_times);
+  bool is_congested(uint16_t collector_index) const;
+  void send_probes(int64_t now_us, uint16_t collector_index);
   void send_queued(int64_t now_us);
+  void send_next_message(int64_t now_us, uint16_t collector_index, Upload& upload);
   void send_content(int64_t now_us, uint16_t collector_index, Upload& upload);
   void send_upload(uint16_t collector_index, const ObjectInfo& info,
                    std::optional<SharedBytes> content);
+  void send_withdrawal(NodeId collector, const std::string& encoded_id);
   void deliver_results(int64_t now_us);
 
   bool is_for_postponed_shard(const ObjectInfo& info) const;

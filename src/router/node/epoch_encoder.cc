@@ -132,26 +132,34 @@ void EpochEncoder::set_following_byte_count(uint64_t byte_count) {
   state_.files.save_checkpoint(state_.checkpoint);
 }
 
+UploadObject EpochEncoder::make_object(ObjectKind kind, uint32_t sequence,
+                                       SharedBytes content) const {
+  const ObjectId id{get_epoch(), kind, options_.router, state_.checkpoint.incarnation(), sequence};
+  return {.object = {id, std::move(content)},
+          .known_shard_count = options_.shards.get_shard_count()};
+}
+
+UploadObject EpochEncoder::get_batch(size_t index) const {
+  const pb::BatchReference& reference =
+      state_.checkpoint.manifest().batches(static_cast<int>(index));
+  UploadObject batch = make_object(ObjectKind::kBatch, reference.sequence(), state_.batches[index]);
+  batch.shard = static_cast<uint16_t>(reference.shard());
+  batch.record_count = reference.record_count();
+  return batch;
+}
+
 std::vector<UploadObject> EpochEncoder::list_objects() const {
   const pb::Manifest& manifest = state_.checkpoint.manifest();
-  const auto make_id = [this](ObjectKind kind, uint32_t sequence) {
-    return ObjectId{get_epoch(), kind, options_.router, state_.checkpoint.incarnation(), sequence};
-  };
   std::vector<UploadObject> objects;
   uint64_t record_count = 0;
-  for (const pb::BatchReference& batch : manifest.batches()) {
-    objects.push_back(
-        {{make_id(ObjectKind::kBatch, batch.sequence()), state_.batches[objects.size()]},
-         static_cast<uint16_t>(batch.shard()),
-         batch.record_count()});
-    record_count += batch.record_count();
+  while (objects.size() < get_batch_count()) {
+    record_count += objects.emplace_back(get_batch(objects.size())).record_count;
   }
   CHECK_INVARIANT(record_count <= manifest.record_budget(),
                   "epoch {} has {} records, but a budget of {}", get_epoch(), record_count,
                   manifest.record_budget());
   objects.push_back(
-      {{make_id(ObjectKind::kManifest, 0), SharedBytes(manifest.SerializeAsString())}});
-  for (UploadObject& object : objects) object.known_shard_count = options_.shards.get_shard_count();
+      make_object(ObjectKind::kManifest, 0, SharedBytes(manifest.SerializeAsString())));
   return objects;
 }
 

@@ -33,6 +33,9 @@ class EpochEncoder {
   // Sets Measurement.following_byte_count. Must be complete.
   void set_following_byte_count(uint64_t byte_count);
 
+  size_t get_batch_count() const { return state_.batches.size(); }
+  // One of the first objects of list_objects, which is final before the encoding is complete.
+  UploadObject get_batch(size_t index) const;
   // The batches, followed by the manifest. Must be complete. A later process that recovers the
   // epoch gets the same ids and contents.
   std::vector<UploadObject> list_objects() const;
@@ -45,6 +48,7 @@ class EpochEncoder {
     std::vector<SlotIndex> slots;
   };
 
+  UploadObject make_object(ObjectKind kind, uint32_t sequence, SharedBytes content) const;
   Context get_context(SlotIndex slot) const;
   void plan_next_slots();
   void encode_planned_batch(const PlannedBatch& batch);

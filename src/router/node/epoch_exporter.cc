@@ -27,15 +27,26 @@ uint32_t EpochExporter::start_encoding(EpochState state) {
   ClosedEpoch& epoch = epochs_.emplace_back(options_, std::move(state));
   const uint32_t record_count = epoch.encoder.get_record_count();
   const bool needs_thread = uses_threads_ && !epoch.encoder.is_complete();
-  epoch.encoding = std::async(needs_thread ? std::launch::async : std::launch::deferred, [&epoch] {
-    while (!epoch.encoder.is_complete()) {
-      epoch.encoder.encode_next_batch();
-      epoch.memory_bytes = epoch.encoder.get_memory_bytes();
-    }
-    epoch.memory_bytes = 0;
-  });
+  epoch.encoding = std::async(needs_thread ? std::launch::async : std::launch::deferred,
+                              [this, &epoch] { encode_batches(epoch); });
   if (!needs_thread) epoch.encoding.wait();
   return record_count;
+}
+
+void EpochExporter::encode_batches(ClosedEpoch& epoch) const {
+  EpochEncoder& encoder = epoch.encoder;
+  for (size_t batch_count = 0; !encoder.is_complete();) {
+    encoder.encode_next_batch();
+    {
+      const std::scoped_lock lock(epoch.early_batch_mutex);
+      while (batch_count < encoder.get_batch_count()) {
+        epoch.early_batches.push_back(encoder.get_batch(batch_count++));
+      }
+    }
+    epoch.memory_bytes = encoder.is_complete() ? 0 : encoder.get_memory_bytes();
+    if (stream_handlers_.handle_progress) stream_handlers_.handle_progress();
+  }
+  epoch.memory_bytes = 0;
 }
 
 void EpochExporter::finish_measurement(std::optional<uint64_t> following_byte_count) {
@@ -53,11 +64,27 @@ void EpochExporter::limit_memory(size_t max_bytes, const PacketSource& source) c
 }
 
 void EpochExporter::upload_ended_epochs(int64_t time_us) {
-  while (!awaits_measurement_ && !epochs_.empty() &&
-         wait_for_result(epochs_.front().encoding, {}) &&
-         options_.timing.get_end_us(epochs_.front().encoder.get_epoch()) <= time_us) {
+  const auto has_ended = [&](const ClosedEpoch& epoch) {
+    return options_.timing.get_end_us(epoch.epoch) <= time_us;
+  };
+  // The future is not ready yet when handle_progress follows the last batch.
+  const auto is_encoded = [](const ClosedEpoch& epoch) {
+    return epoch.memory_bytes == 0 || wait_for_result(epoch.encoding, {});
+  };
+  while (!awaits_measurement_ && !epochs_.empty() && has_ended(epochs_.front()) &&
+         is_encoded(epochs_.front())) {
     upload_oldest_epoch();
   }
+  // The uploader must receive the epochs in order, to tell whether one is delayed.
+  if (!epochs_.empty() && has_ended(epochs_.front())) upload_early_batches(epochs_.front());
+}
+
+void EpochExporter::upload_early_batches(ClosedEpoch& epoch) const {
+  std::unique_lock lock(epoch.early_batch_mutex);
+  std::vector<UploadObject> batches = std::exchange(epoch.early_batches, {});
+  lock.unlock();
+  if (!stream_handlers_.handle_early_batch) return;
+  for (UploadObject& batch : batches) stream_handlers_.handle_early_batch(std::move(batch));
 }
 
 void EpochExporter::upload_all_epochs() {
@@ -66,9 +93,10 @@ void EpochExporter::upload_all_epochs() {
 }
 
 void EpochExporter::upload_oldest_epoch() {
-  auto& [epoch, encoder, following_byte_count, memory_bytes, encoding] = epochs_.front();
-  encoding.get();
-  if (following_byte_count) encoder.set_following_byte_count(*following_byte_count);
+  ClosedEpoch& epoch = epochs_.front();
+  EpochEncoder& encoder = epoch.encoder;
+  epoch.encoding.get();
+  if (epoch.following_byte_count) encoder.set_following_byte_count(*epoch.following_byte_count);
   handle_upload_(encoder.list_objects(),
                  [files = encoder.get_files()]() mutable { files.remove_all(); });
   epochs_.pop_front();

@@ -4,6 +4,7 @@
 #include <deque>
 #include <functional>
 #include <future>
+#include <mutex>
 #include <optional>
 #include <vector>
 
@@ -23,6 +24,13 @@ class EpochExporter {
   using CheckpointHandler = std::function<void(pb::EpochCheckpoint&)>;
   using ManifestHandler = std::function<void(Epoch, pb::Manifest&)>;
 
+  struct StreamHandlers {
+    // Receives a batch before the UploadHandler receives its whole epoch.
+    std::function<void(UploadObject batch)> handle_early_batch;
+    // Called on an encoder's thread when upload_ended_epochs may have more to upload.
+    std::function<void()> handle_progress;
+  };
+
   // Without `uses_threads`, the call that adds an epoch also encodes it.
   EpochExporter(const ExportOptions& options, bool uses_threads, CheckpointHandler finish_manifest,
                 UploadHandler handle_upload)
@@ -36,6 +44,9 @@ class EpochExporter {
 
   // `handler` may add to the manifest in each call of add_closed_epoch.
   void set_manifest_handler(ManifestHandler handler) { complete_manifest_ = std::move(handler); }
+
+  // Both are optional. Must precede the first epoch.
+  void set_stream_handlers(StreamHandlers handlers) { stream_handlers_ = std::move(handlers); }
 
   // Uploads all earlier epochs first. This one is not uploaded before finish_measurement.
   void add_closed_epoch(EpochState state);
@@ -52,7 +63,8 @@ class EpochExporter {
   // The oldest epoch that it holds, or UINT64_MAX.
   Epoch get_first_epoch() const { return epochs_.empty() ? UINT64_MAX : epochs_.front().epoch; }
 
-  // Uploads the epochs that are encoded, measured, and end no later than `time_us`.
+  // Of the epochs that end no later than `time_us`, uploads those that are encoded and measured,
+  // and the encoded batches of the others.
   void upload_ended_epochs(int64_t time_us);
   void upload_all_epochs();
 
@@ -67,10 +79,14 @@ class EpochExporter {
     EpochEncoder encoder;  // Belongs to the thread of `encoding` until that is ready.
     std::optional<uint64_t> following_byte_count;
     std::atomic<size_t> memory_bytes;  // Of the encoder; 0 once it is complete.
+    std::mutex early_batch_mutex;
+    std::vector<UploadObject> early_batches;  // Encoded since the last upload_ended_epochs.
     std::future<void> encoding;  // The last member, because its destructor waits for the thread.
   };
 
   uint32_t start_encoding(EpochState state);
+  void encode_batches(ClosedEpoch& epoch) const;
+  void upload_early_batches(ClosedEpoch& epoch) const;
   void upload_oldest_epoch();
 
   ExportOptions options_;
@@ -78,6 +94,7 @@ class EpochExporter {
   CheckpointHandler finish_manifest_;
   UploadHandler handle_upload_;
   ManifestHandler complete_manifest_;
+  StreamHandlers stream_handlers_;
   std::deque<ClosedEpoch> epochs_;  // There are several only after a recovery.
   bool awaits_measurement_ = false;
 };

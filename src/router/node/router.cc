@@ -55,6 +55,10 @@ Router::Router(const RouterOptions& options, RouterEnvironment environment, int6
       clock_error_us_(options.timing.clock_error_us),
       next_report_us_(now_us) {
   exporter_.set_manifest_handler(environment_.complete_manifest);
+  const auto handle_early_batch = [this](UploadObject batch) {
+    if (environment_.handle_early_batch) environment_.handle_early_batch(now_us_, std::move(batch));
+  };
+  exporter_.set_stream_handlers({handle_early_batch, environment_.request_tick});
   endpoints_.recover_list(options.recovery_directory, environment_.source);
   recover_and_start(now_us);
   // An earlier process may have exported any epoch that has ended in true time, with a full budget.

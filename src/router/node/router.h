@@ -50,6 +50,10 @@ struct RouterEnvironment {
   // See Uploader::get_first_pending_epoch.
   std::function<Epoch()> get_first_pending_epoch = [] { return Epoch{0}; };
   ManifestChain* chain = nullptr;  // Optional. Without it, manifests have no link.
+  // Optional. Receives batches as they are encoded, for Uploader::add_early_batch.
+  std::function<void(int64_t now_us, UploadObject)> handle_early_batch;
+  // Optional and thread-safe. Makes the owner call handle_tick without waiting for the next tick.
+  std::function<void()> request_tick;
 };
 
 // The router's side of control.proto around a Recorder. Each tick also processes queued packets.

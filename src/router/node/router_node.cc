@@ -20,9 +20,20 @@
 namespace flowstitch::router {
 namespace {
 
-// A source that is read less often queues enough packets, and a thread would delay its uploads by a
-// tick.
-constexpr int64_t kMaxEncodingUs = 100 * kMillisecondUs;
+UploaderOptions get_uploader_options(const RouterNodeOptions& options, const Deployment& deployment,
+                                     RouterId router) {
+  constexpr int64_t kDefaultSpoolPeriodUs = 3600 * kSecondUs;
+  UploaderOptions uploader_options{.timing = deployment.timing,
+                                   .shards = deployment.get_shard_layout(),
+                                   .shard_seed = deployment.shard_seed,
+                                   .source = router};
+  if (options.spool_mib) {
+    uploader_options.max_spool_bytes = uint64_t{*options.spool_mib} << 20;
+  } else {
+    uploader_options.min_spool_period_us = kDefaultSpoolPeriodUs;
+  }
+  return uploader_options;
+}
 
 RouterOptions get_router_options(const RouterNodeOptions& options, const Deployment& deployment,
                                  RouterId router, int64_t now_us) {
@@ -121,14 +132,11 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   };
   std::optional<Uploader> uploader;  // Outlives the executor.
   WorkerExecutor executor(runtime);
-  uploader.emplace(UploaderOptions{.timing = deployment.timing,
-                                   .shards = deployment.get_shard_layout(),
-                                   .max_spool_bytes = uint64_t{options.spool_mib} << 20,
-                                   .shard_seed = deployment.shard_seed,
-                                   .source = self.index},
-                   runtime.get_transport(), handle_result, disk.get(), &executor);
+  uploader.emplace(get_uploader_options(options, deployment, self.index), runtime.get_transport(),
+                   handle_result, disk.get(), &executor);
 
   std::string node_directory = deployment.get_node_directory(self);
+  Router* recording_router = nullptr;
   RouterEnvironment environment{
       .transport = runtime.get_transport(),
       .source = *capture.source,
@@ -146,11 +154,18 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
           },
       .save_stop_record = std::bind_front(&StopRecordFile::save_record, &stop_record_file),
       .run_after_spooling = std::bind_front(&Uploader::run_after_spooling, &*uploader),
-      .get_first_pending_epoch = std::bind_front(&Uploader::get_first_pending_epoch, &*uploader)};
+      .get_first_pending_epoch = std::bind_front(&Uploader::get_first_pending_epoch, &*uploader),
+      .handle_early_batch = std::bind_front(&Uploader::add_early_batch, &*uploader),
+      .request_tick =
+          [&] {
+            runtime.post_task([&] {
+              if (recording_router != nullptr) recording_router->handle_tick(runtime.get_time_us());
+            });
+          }};
   RouterOptions router_options = get_router_options(options, deployment, self.index, start_us);
   router_options.previous_stop = stop_record_file.load_record();
   router_options.recovery_directory = recovery_directory.get_path();
-  router_options.uses_encoder_thread = capture.tick_interval_us < kMaxEncodingUs;
+  router_options.uses_encoder_thread = true;
   environment.chain =
       &chain.emplace(deployment.timing, router_options.incarnation, *disk, executor);
   if (capture.ports) report_port_counters(capture.ports, router_options, environment, start_us);
@@ -166,9 +181,11 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
     return true;
   };
   RevisionFollower follower(loaded, self, runtime, apply_deployment);
+  recording_router = &router;
   runtime.run({&clock.get_agreement(), &router, &top_reporter, &*uploader, &follower},
               capture.tick_interval_us);
 
+  recording_router = nullptr;
   router.stop_recording(runtime.get_time_us());
   wait_for_tasks(executor);
   // A drained router may never start again, and a reboot loses what is not in the spool. In other

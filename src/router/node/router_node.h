@@ -18,7 +18,7 @@ struct RouterNodeOptions {
   NodeOptions node;
   std::string name;
   std::string event_log_path;
-  uint32_t spool_mib = UploaderOptions{}.max_spool_bytes >> 20;
+  std::optional<uint32_t> spool_mib;
   double large_flow_share = kDefaultLargeFlowShare;
   std::string memory_directory = "/dev/shm";
 };

@@ -40,6 +40,20 @@ class LateShardTest : public ShardTest {
     run_for(kSecondUs);
   }
 
+  // The router reaches the isolated replica 2, and receives its credits but no other reply.
+  void upload_epoch_with_credits_of_replica_2() {
+    blocked_links_.erase({kRouter, get_collector(2)});
+    blocked_links_.erase({get_collector(2), kRouter});
+    should_drop_message_ = [](NodeId source, const Message& message) {
+      return source == get_collector(2) && message.channel == Channel::kUpload &&
+             parse_proto<pb::UploadReply>(message.header.view()).status() !=
+                 pb::UploadReply::MISSING;
+    };
+    upload_epoch_for_one_shard();
+    should_drop_message_ = {};
+    block_link(get_collector(2), kRouter);
+  }
+
   Uploader& get_uploader() { return *processes_.at(kRouter).uploader; }
 
   void expect_each_record_once_on_its_shard() {
@@ -105,8 +119,7 @@ TEST_F(LateShardTest, UninformedReplicaStoresNothingOnceAPeerKnowsTheShard) {
 TEST_F(LateShardTest, BatchThatAnUninformedReplicaHoldsIsNotSplit) {
   isolate_node(get_collector(2));
   add_shard(kEpoch, {0, 1});
-  blocked_links_.erase({kRouter, get_collector(2)});
-  upload_epoch_for_one_shard();
+  upload_epoch_with_credits_of_replica_2();
   ASSERT_TRUE(has_valid_copy(2, batch_));
   get_uploader().set_shards(shards_);
   run_for(3 * kSecondUs);
@@ -124,8 +137,7 @@ TEST_F(LateShardTest, ReplicaThatWasCutOffBeforeTheEpochStoresNothing) {
   isolate_node(get_collector(2));
   add_shard(kEpoch, {0, 1});
   run_for(kTiming.get_start_us(kEpoch) - now_us_);
-  blocked_links_.erase({kRouter, get_collector(2)});
-  upload_epoch_for_one_shard();
+  upload_epoch_with_credits_of_replica_2();
   EXPECT_FALSE(has_valid_copy(2, batch_));
   get_uploader().set_shards(shards_);
   get_process(2).replica->set_shards(shards_);

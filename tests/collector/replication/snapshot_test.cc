@@ -130,8 +130,9 @@ TEST(VerifiedCopyTest, CopyForAPeerOutlivesTheTruncationOfItsSegment) {
   const ObjectRecord record = make_filled_record(kEpoch, ObjectKind::kBatch);
   store.write_objects({record});
   TestProcess process;
-  ObjectWriter writer(store, process.executor, kSecondUs, [](int64_t /*end_us*/) {});
-  PeerGroup peers(0, kTiming, process, store, writer, process.executor);
+  ObjectWriter writer(store, process.executor, kSecondUs, [](auto&&...) {});
+  const UploadCredits credits(kSecondUs);
+  PeerGroup peers(0, kTiming, process, store, writer, credits, process.executor);
   pb::Replication request;
   request.set_requested_ids(encode_object_id(record.info.id));
   peers.handle_fetch_request(1, request);
