@@ -8,6 +8,7 @@
 #include "collector/api/shard_retention.h"
 #include "collector/query/aggregator.h"
 #include "collector/query/epoch_route.h"
+#include "collector/query/hunt_routes.h"
 #include "collector/query/ingress_resolver.h"
 #include "collector/query/ingress_shares.h"
 #include "collector/query/ordered_result.h"
@@ -221,7 +222,8 @@ ApiRoutes make_query_routes(const ApiContext& context, const CoverageProvider& c
                             MergeService& merge_service, const QueryLimits& limits) {
   // With one limiter for both, two collectors that wait for each other's shard would deadlock.
   const QueryLimits shard_limits{limits.threads, limits.group_memory_bytes, limits.max_query_count};
-  ApiRoutes routes = {make_epoch_route(context, merge_service)};
+  ApiRoutes routes = make_hunt_routes(context, merge_service, limits, shard_limits);
+  routes.push_back(make_epoch_route(context, merge_service));
   add_endpoint_routes({context, coverage, merge_service, limits, shard_limits, RowKind::kFlows},
                       "/v1/flows", "Search merged flows: one row per flow and epoch", routes);
   add_endpoint_routes({context, coverage, merge_service, limits, shard_limits, RowKind::kRecords},

@@ -1,0 +1,18 @@
+#pragma once
+
+#include <vector>
+
+#include "common/batch/address_range.h"
+#include "common/hunt/hunt.pb.h"
+
+namespace flowstitch {
+
+inline constexpr const char* kHuntPath = "/v1/hunts";
+inline constexpr int kMaxHuntCount = 256;
+inline constexpr uint32_t kMaxHitCount = 10'000;
+
+pb::PackedRanges pack_ranges(std::vector<AddressRange> ranges);
+// Throws InputError.
+std::vector<AddressRange> unpack_ranges(const pb::PackedRanges& packed);
+
+}  // namespace flowstitch
