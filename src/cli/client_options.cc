@@ -70,7 +70,7 @@ std::string read_client_token(const ClientOptions& options) {
   return token;
 }
 
-ApiClient make_api_client(const ClientOptions& options, const std::string& token) {
+ApiEndpoints find_api_endpoints(const ClientOptions& options) {
   std::vector<Address> addresses;
   for (const std::string& url : options.urls) addresses.push_back(parse_url(url));
   std::string authority_path = options.authority_path;
@@ -82,7 +82,23 @@ ApiClient make_api_client(const ClientOptions& options, const std::string& token
     }
     if (authority_path.empty()) authority_path = deployment.get_authority_path();
   }
-  return {std::move(addresses), std::move(authority_path), token};
+  return {std::move(addresses), std::move(authority_path)};
+}
+
+ApiClient make_api_client(const ClientOptions& options, const std::string& token) {
+  const ApiEndpoints endpoints = find_api_endpoints(options);
+  return {endpoints.addresses, endpoints.authority_path, token};
+}
+
+void run_service_client(const ClientOptions& options,
+                        const std::function<void(const std::string& token)>& run) {
+  const std::string token = read_client_token(options);
+  try {
+    run(token);
+  } catch (const TokenRefusedError&) {
+    if (read_client_token(options) == token) throw;
+    throw Error("the collectors refuse the token, and its file has changed; restart the command");
+  }
 }
 
 void write_standard_output(std::string_view bytes) {

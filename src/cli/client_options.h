@@ -29,12 +29,23 @@ struct TimeRangeOptions {
 void add_client_options(CLI::App& command, ClientOptions& options);
 void add_time_range_options(CLI::App& command, TimeRangeOptions& options);
 
+struct ApiEndpoints {
+  std::vector<Address> addresses;
+  std::string authority_path;
+};
+
 // These throw InputError.
+ApiEndpoints find_api_endpoints(const ClientOptions& options);
 std::string read_client_token(const ClientOptions& options);
 ApiClient make_api_client(const ClientOptions& options, const std::string& token);
 inline ApiClient make_api_client(const ClientOptions& options) {
   return make_api_client(options, read_client_token(options));
 }
+
+// Calls `run` with the token. If the collectors refuse it and its file has changed since, the error
+// is no InputError, so that systemd restarts the command.
+void run_service_client(const ClientOptions& options,
+                        const std::function<void(const std::string& token)>& run);
 
 // A ByteSink. Throws Error if the write fails.
 void write_standard_output(std::string_view bytes);

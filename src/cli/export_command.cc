@@ -23,14 +23,9 @@ void run_export(ExportCommandOptions& options) {
   }
   if (options.job.destination.empty()) throw InputError("--destination is required");
   options.period.apply_to(options.job.follow.period);
-  const std::string token = read_client_token(options.client);
-  try {
+  run_service_client(options.client, [&](const std::string& token) {
     client::run_export_job(make_api_client(options.client, token), options.job);
-  } catch (const TokenRefusedError&) {
-    // systemd restarts the export, unless the error is an InputError.
-    if (!options.job.follow.is_continuous || read_client_token(options.client) == token) throw;
-    throw Error("the collectors refuse the token, and its file has changed; restart the export");
-  }
+  });
 }
 
 void add_export_command(CLI::App& app) {

@@ -35,6 +35,18 @@ std::string list_follow_fields(const ApiRequest& request) {
   return fmt::to_string(fmt::join(fields, ","));
 }
 
+// Stands for the rows of the epoch of `request`, which are too many.
+std::string fetch_summary_row(const ApiClient& client, ApiRequest request, std::string_view format,
+                              std::string_view fields) {
+  for (const char* name : {"fields", "limit", "format"}) request.parameters.erase(name);
+  request.parameters.emplace("group_by", "epoch");
+  const std::string totals = client.fetch(request);
+  if (totals.empty()) return {};  // The epoch has expired.
+  log_warning("more than {} flows match, so only their totals are printed: {}",
+              kMaxFollowedRowCount, trim_spaces(totals));
+  return format_summary_row(format, std::ranges::count(fields, ',') + 1, totals);
+}
+
 }  // namespace
 
 void follow_query(const ApiClient& client, ApiRequest request, const FollowOptions& options) {
@@ -75,8 +87,8 @@ void follow_query(const ApiClient& client, ApiRequest request, const FollowOptio
     print_header();
     if (state->has_log(epoch.start_us) && has_expired(source, epoch.epoch)) return;
     if (std::ranges::count(rows, '\n') > kMaxFollowedRowCount) {
-      throw InputError("more than {} flows of epoch {} match; narrow the filter, or use export",
-                       kMaxFollowedRowCount, epoch.epoch);
+      output.append_bytes(fetch_summary_row(client, request, format, fields));
+      return output.sync_file();
     }
     const std::string changes = format_row_changes(format, state->read_log(epoch.start_us), rows);
     if (changes.empty()) return;

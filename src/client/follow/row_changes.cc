@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <map>
+#include <nlohmann/json.hpp>
 
 #include "common/formats/text.h"
 
@@ -49,6 +50,26 @@ std::string format_row_changes(std::string_view format, std::string_view previou
   }
   for (const auto& [key, line] : previous_lines) changes += prepend_change(format, "removed", line);
   return changes;
+}
+
+std::string format_summary_row(std::string_view format, size_t field_count,
+                               std::string_view totals_json) {
+  const auto totals = nlohmann::ordered_json::parse(totals_json);
+  std::string line;
+  if (format == "jsonl") {
+    line = totals.dump();
+  } else if (format == "csv") {
+    for (size_t index = 0; index < field_count; ++index) {
+      const std::string name(index < kLeadingFollowFields.size() ? kLeadingFollowFields[index]
+                                                                 : "");
+      line += (index > 0 ? "," : "") + (totals.contains(name) ? totals[name].dump() : "");
+    }
+  } else {
+    line = fmt::format("{}  {} flows, {} packets, {} bytes", totals.at("epoch").dump(),
+                       totals.at("flows").dump(), totals.at("packets").dump(),
+                       totals.at("bytes").dump());
+  }
+  return prepend_change(format, "summary", line);
 }
 
 }  // namespace flowstitch::client

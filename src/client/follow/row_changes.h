@@ -19,4 +19,9 @@ std::string prepend_change(std::string_view format, std::string_view change, std
 std::string format_row_changes(std::string_view format, std::string_view previous_rows,
                                std::string_view current_rows);
 
+// Returns a row of the change `summary`, in place of `field_count` fields. `totals_json` is an
+// object with `epoch`, `flows`, `packets` and `bytes`.
+std::string format_summary_row(std::string_view format, size_t field_count,
+                               std::string_view totals_json);
+
 }  // namespace flowstitch::client

@@ -1,4 +1,4 @@
-// Internal to config/: reads versioned TOML files. Each function throws InputError.
+// Reads TOML files. Each function throws InputError.
 #pragma once
 
 #include <toml++/toml.h>
@@ -55,18 +55,25 @@ inline std::vector<const toml::table*> get_tables(
 
 // Calls `convert` on the parsed `text` and adds `path` to any error.
 template <typename Convert>
-auto parse_document(const std::string& path, std::string_view text, Convert convert) {
+auto convert_document(const std::string& path, std::string_view text, Convert convert) {
   try {
-    const toml::table root = toml::parse(text);
-    if (root["format_version"] != kFormatVersion) {
-      throw InputError("format_version must be {}", kFormatVersion);
-    }
-    return convert(root);
+    return convert(toml::parse(text));
   } catch (const toml::parse_error& error) {
     throw InputError("{}: line {}: {}", path, error.source().begin.line, error.description());
   } catch (const InputError& error) {
     throw InputError("{}: {}", path, error.what());
   }
+}
+
+// The same for a file that states its format_version.
+template <typename Convert>
+auto parse_document(const std::string& path, std::string_view text, Convert convert) {
+  return convert_document(path, text, [&](const toml::table& root) {
+    if (root["format_version"] != kFormatVersion) {
+      throw InputError("format_version must be {}", kFormatVersion);
+    }
+    return convert(root);
+  });
 }
 
 }  // namespace flowstitch
