@@ -1,5 +1,6 @@
 #include "client/watch/rule_file.h"
 
+#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <filesystem>
