@@ -18,7 +18,7 @@ namespace {
 
 std::set<uint16_t> list_batch_shards(LocalStore& store, Epoch epoch) {
   std::set<uint16_t> shards;
-  for (const ObjectId& id : store.list_ids(epoch, ObjectKind::kBatch)) {
+  for (const ObjectId& id : store.list_batches_with_content(epoch)) {
     const std::optional<ObjectRecord> record = store.read_verified_object(id);
     try {
       if (record) shards.insert(BatchReader(record->content.view()).get_info().shard);

@@ -38,6 +38,9 @@ EpochIndex decode_summary(const pb::IndexSummary& summary) {
   if (summary.has_write_times()) {
     index.write_time_us = summary.write_times().object_us();
   }
+  if (summary.has_batch_counts()) {
+    index.batch_counts = {summary.batch_counts().with_content(), summary.batch_counts().stubs()};
+  }
   return index;
 }
 
@@ -83,6 +86,10 @@ void write_index_file(Disk& disk, Epoch epoch, const EpochIndex& index) {
   summary.set_object_count(index.object_count);
   if (index.write_time_us) {
     summary.mutable_write_times()->set_object_us(*index.write_time_us);
+  }
+  if (index.batch_counts) {
+    summary.mutable_batch_counts()->set_with_content(index.batch_counts->with_content);
+    summary.mutable_batch_counts()->set_stubs(index.batch_counts->stubs);
   }
   for (const auto& [segment, size] : index.segment_sizes) {
     summary.add_segments(segment);

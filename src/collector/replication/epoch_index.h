@@ -25,6 +25,19 @@ struct IndexEntry {
 using IndexEntries = std::map<ObjectId, IndexEntry>;
 using SegmentSizes = std::map<uint32_t, uint64_t>;
 
+// A stub has the id of a batch that a run has replaced, and no content.
+inline bool is_stub(const ObjectId& id, size_t content_size) {
+  return id.kind == ObjectKind::kBatch && content_size == 0;
+}
+inline ObjectRecord make_stub(const ObjectId& id, int64_t min_age_us = 0) {
+  return {{id, compute_checksum({})}, {}, min_age_us};
+}
+
+struct BatchCounts {
+  size_t with_content = 0;
+  size_t stubs = 0;
+};
+
 struct EpochIndex {
   SegmentSizes segment_sizes;
   uint64_t digest = 0;
@@ -32,6 +45,7 @@ struct EpochIndex {
   IndexEntries entries;
   // When the newest object first reached any replica, or later, on the store's clock.
   std::optional<int64_t> write_time_us;
+  std::optional<BatchCounts> batch_counts;  // Empty in the files of release 0.6.0 and earlier.
 };
 
 enum class IndexParts { kWithoutEntries, kAll };

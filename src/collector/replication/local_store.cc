@@ -62,7 +62,7 @@ auto LocalStore::visit_epoch(Epoch epoch, Visit visit) {
 }
 
 LocalStore::LocalStore(Disk& disk, StoreOptions options)
-    : disk_(disk), options_(std::move(options)) {
+    : disk_(disk), options_(std::move(options)), runs_(disk) {
   for (const std::string& name : disk_.list_directory("epochs")) {
     const Epoch epoch = std::strtoull(name.c_str(), nullptr, 10);
     if (name != std::to_string(epoch)) continue;
@@ -81,6 +81,10 @@ LocalStore::LocalStore(Disk& disk, StoreOptions options)
     }
   }
   start_clock();
+  for (const auto& [epoch, stored] : epochs_) {
+    if (stored.has_stubs() && !is_deleted(epoch) && runs_.list_runs(epoch, epoch).empty())
+      discard_stubs(epoch, {});
+  }
 }
 
 void LocalStore::start_clock() {
@@ -491,6 +495,10 @@ std::vector<EpochUsage> LocalStore::measure_epochs() {
     if (epoch < first_retained_epoch_ || !time_us) continue;
     usages.push_back({epoch, epoch_bytes_[epoch].used_bytes, elapsed_us - *time_us});
   }
+  for (const RunName& name : runs_.list_runs(first_retained_epoch_)) {
+    const auto end = std::ranges::upper_bound(usages, name.last, {}, &EpochUsage::epoch);
+    if (end != usages.begin()) std::prev(end)->run_bytes += name.page_count * kRunPageSize;
+  }
   return usages;
 }
 
@@ -499,6 +507,8 @@ uint64_t LocalStore::count_unremoved_bytes() const {
   for (const auto& [epoch, usage] : epoch_bytes_) {
     if (is_deleted(epoch)) byte_count += usage.used_bytes;
   }
+  for (const RunName& name : list_expired_runs(first_retained_epoch_))
+    byte_count += name.page_count * kRunPageSize;
   return byte_count;
 }
 
@@ -518,6 +528,7 @@ std::vector<Epoch> LocalStore::remove_expired_epochs(Epoch open_epoch) {
     const Epoch epoch = (entry++)->first;
     if (remove_epoch(epoch)) removed_epochs.push_back(epoch);
   }
+  remove_expired_runs(first);
   if (!is_saved) save_expiry(open_epoch, first);
   return removed_epochs;
 }
@@ -553,6 +564,85 @@ bool LocalStore::remove_epoch(Epoch epoch) {
   }
   set_epoch_usage(epoch, {});
   epoch_bytes_.erase(epoch);
+  return true;
+}
+
+std::vector<RunName> LocalStore::list_expired_runs(Epoch first_retained_epoch) const {
+  std::vector<RunName> names = runs_.list_runs(0, first_retained_epoch);
+  std::erase_if(names, [&](const RunName& name) { return name.last >= first_retained_epoch; });
+  return names;
+}
+
+void LocalStore::remove_expired_runs(Epoch first_retained_epoch) {
+  for (const RunName& name : list_expired_runs(first_retained_epoch)) {
+    try {
+      runs_.remove_run(name);
+    } catch (const Error& error) {
+      log_error("{}; retention continues with the other runs", error.what());
+    }
+  }
+}
+
+std::vector<ObjectId> LocalStore::list_batches_with_content(Epoch epoch) {
+  load_index(epoch);
+  return visit_epoch(epoch, [](StoredEpoch& stored) { return stored.list_batches(false); });
+}
+
+std::vector<EpochBatches> LocalStore::find_epochs_with_batches(Epoch first, Epoch last) const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<EpochBatches> epochs;
+  for (auto entry = epochs_.lower_bound(first); entry != epochs_.end() && entry->first <= last;
+       ++entry) {
+    if (entry->second.has_batch_content())
+      epochs.push_back({entry->first, entry->second.has_stubs()});
+  }
+  return epochs;
+}
+
+void LocalStore::discard_stubs(Epoch epoch, std::span<const ObjectId> listed_ids) {
+  load_index(epoch);
+  visit_epoch(epoch, [&](StoredEpoch& stored) {
+    stored.discard_stubs(listed_ids);
+    return true;
+  });
+}
+
+// The new segment is durable before any other is removed. After a crash in between, the batches
+// that are left take precedence over their stubs.
+bool LocalStore::replace_batches(Epoch epoch, std::span<const ObjectId> batch_ids) {
+  load_index(epoch);
+  const std::optional<EpochIndex> index = copy_index(epoch);
+  if (!index || is_deleted(epoch)) return false;
+  std::vector<ObjectRecord> records;
+  for (const auto& [id, entry] : index->entries) {
+    std::optional<ObjectRecord> record =
+        std::ranges::binary_search(batch_ids, id) ? make_stub(id) : read_verified_object(id);
+    if (!record) return false;
+    records.push_back(*std::move(record));
+  }
+  const uint32_t segment = allocate_segment(epoch);
+  const std::string path = get_segment_path(epoch, segment);
+  uint64_t size = 0;
+  std::vector<ObjectLocation> locations;
+  try {
+    locations = append_records(disk_, path, records, size);
+    disk_.sync_file(path);
+  } catch (const Error&) {
+    disk_.remove_path(path);
+    throw;
+  }
+  open_segments_.erase(epoch);
+  visit_epoch(epoch, [&](StoredEpoch& stored) {
+    stored.replace_segments(segment, size, locations);
+    unindexed_epochs_.insert(epoch);
+    return resized_epochs_.insert(epoch).second;
+  });
+  snapshots_.remove_epoch(epoch);
+  for (const auto& [former_segment, former_size] : index->segment_sizes) {
+    disk_.remove_path(get_segment_path(epoch, former_segment));
+  }
+  if (const std::optional<EpochIndex> new_index = copy_index(epoch))
+    write_index_file(disk_, epoch, *new_index);
   return true;
 }
 

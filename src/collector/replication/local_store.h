@@ -5,6 +5,7 @@
 #include <functional>
 #include <mutex>
 
+#include "collector/replication/saved_runs.h"
 #include "collector/replication/snapshot_cache.h"
 #include "collector/replication/stored_epoch.h"
 #include "common/base/hash_ranges.h"
@@ -27,6 +28,12 @@ struct EpochUsage {
   Epoch epoch = 0;
   uint64_t bytes = 0;
   int64_t min_age_us = 0;  // Of its newest object.
+  uint64_t run_bytes = 0;  // Of the runs that expire with it.
+};
+
+struct EpochBatches {
+  Epoch epoch = 0;
+  bool has_stubs = false;
 };
 
 // One replica's durable objects. Thread-safe, but the methods that change files must not run
@@ -47,6 +54,13 @@ class LocalStore {
   // The objects of one epoch and their sorted ids, at the same moment.
   std::pair<EpochSelection, std::vector<ObjectId>> read_inventory(Epoch epoch);
   std::vector<ObjectId> list_ids(Epoch epoch, ObjectKind kind);
+  // Those that no stub has replaced.
+  std::vector<ObjectId> list_batches_with_content(Epoch epoch);
+  // The epochs in [first, last] that have such batches or, until their index is loaded, may have.
+  std::vector<EpochBatches> find_epochs_with_batches(Epoch first, Epoch last) const;
+  // Counts the stubs that are not among the sorted `listed_ids` as lost.
+  void discard_stubs(Epoch epoch, std::span<const ObjectId> listed_ids);
+  SavedRuns& get_runs() { return runs_; }
   bool contains_object(const ObjectId& id);
   // Empty if the object is missing, unreadable or corrupt, which discards it.
   std::optional<ObjectRecord> read_verified_object(const ObjectId& id);
@@ -97,7 +111,7 @@ class LocalStore {
   std::vector<EpochDigest> list_served_epochs(Epoch first, Epoch last);
   const StoreOptions& get_options() const { return options_; }
   Disk& get_disk() const { return disk_; }
-  uint64_t get_used_bytes() const { return used_bytes_; }
+  uint64_t get_used_bytes() const { return used_bytes_ + runs_.get_used_bytes(); }
   uint64_t get_overhead_bytes() const { return overhead_bytes_; }
   // Makes measure_epochs measure the epoch's directory again.
   void mark_size_changed(Epoch epoch);
@@ -106,6 +120,9 @@ class LocalStore {
 
   // Appends and syncs the records. After an error, some may be durable.
   void write_objects(std::vector<ObjectRecord> records);
+  // Rewrites the segments of `epoch` with stubs for the sorted `batch_ids`, which a saved run must
+  // list. Returns false and changes nothing if another object is unreadable.
+  bool replace_batches(Epoch epoch, std::span<const ObjectId> batch_ids);
   // Reads the unreadable data again.
   void retry_unreadable_epochs();
   // Updates the index files of some changed epochs, newest first, which shortens the next start.
@@ -142,10 +159,13 @@ class LocalStore {
   void measure_resized_epochs();
   void save_expiry(Epoch open_epoch, Epoch first_retained_epoch);
   bool remove_epoch(Epoch epoch);
+  std::vector<RunName> list_expired_runs(Epoch first_retained_epoch) const;
+  void remove_expired_runs(Epoch first_retained_epoch);
   std::optional<StoredEpoch::Index> limit_loaded_indexes(Epoch used_epoch);
 
   Disk& disk_;
   const StoreOptions options_;
+  SavedRuns runs_;
   int64_t clock_origin_us_ = 0;
   std::atomic<uint64_t> loss_count_ = 0;
   std::atomic<Epoch> first_retained_epoch_ = kFirstTimedEpoch;

@@ -4,6 +4,11 @@
 #include "common/base/log.h"
 
 namespace flowstitch::collector {
+namespace {
+
+constexpr int64_t kMaxScrubLagUs = 100 * kMillisecondUs;
+
+}  // namespace
 
 void Maintenance::handle_tick(int64_t now_us) {
   if (store_.get_first_retained_epoch() != removal_end_) start_removal(timing_.get_epoch(now_us));
@@ -66,15 +71,26 @@ void Maintenance::start_scrub(int64_t now_us) {
     scrubber_.start_pass();
   }
   const auto byte_count = std::make_shared<uint64_t>();
-  next_scrub_us_ = INT64_MAX;
-  scrub_executor_.submit_task([this, byte_count] { *byte_count = scrubber_.verify_next_objects(); },
-                              [this, byte_count](int64_t end_us) {
-                                scrubbed_bytes_ += *byte_count;
-                                restore_omitted_objects();
-                                next_scrub_us_ =
-                                    end_us + static_cast<int64_t>(*byte_count * kSecondUs /
-                                                                  options_.scrub_bytes_per_second);
-                              });
+  // A tick is late by up to its period, so the steps keep their own schedule.
+  const int64_t start_us =
+      std::max(std::exchange(next_scrub_us_, INT64_MAX), now_us - kMaxScrubLagUs);
+  scrub_executor_.submit_task(
+      [this, byte_count] { *byte_count = scrubber_.verify_next_objects(); },
+      [this, byte_count, start_us](int64_t end_us) {
+        scrubbed_bytes_ += *byte_count;
+        restore_omitted_objects();
+        next_scrub_us_ = start_us + std::max(convert_to_scrub_us(*byte_count), kMillisecondUs);
+        if (end_us >= next_scrub_us_) start_scrub(end_us);
+      });
+}
+
+// A large store is verified faster, so that a pass takes at most about half of the interval.
+int64_t Maintenance::convert_to_scrub_us(uint64_t byte_count) const {
+  const auto bytes = static_cast<double>(byte_count);
+  const double share = bytes / static_cast<double>(store_.get_used_bytes() + 1);
+  return static_cast<int64_t>(
+      std::min(bytes * kSecondUs / static_cast<double>(options_.scrub_bytes_per_second),
+               share * static_cast<double>(options_.scrub_interval_us) / 2));
 }
 
 }  // namespace flowstitch::collector

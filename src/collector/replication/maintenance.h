@@ -9,7 +9,7 @@ namespace flowstitch::collector {
 struct MaintenanceOptions {
   int64_t retention_us = 15 * 86'400 * kSecondUs;
   uint64_t retention_bytes = UINT64_MAX;
-  uint64_t scrub_bytes_per_second = uint64_t{32} << 20;
+  uint64_t scrub_bytes_per_second = uint64_t{32} << 20;  // More if the interval needs that.
   int64_t scrub_interval_us = 86'400 * kSecondUs;  // Least time between the starts of two passes.
   // The file system's overhead and the room for two epochs count against the part of
   // retention_bytes above this value.
@@ -40,6 +40,7 @@ class Maintenance {
   void start_removal(Epoch open_epoch);
   void restore_omitted_objects();
   void start_scrub(int64_t now_us);
+  int64_t convert_to_scrub_us(uint64_t byte_count) const;
 
   MaintenanceOptions options_;
   Timing timing_;

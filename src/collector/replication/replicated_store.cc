@@ -80,6 +80,20 @@ void ReplicatedStore::write_quorum(const StoredObject& object) {
 // An object whose checksum holds was invalid when it was uploaded. No replica has a better copy.
 void ReplicatedStore::report_corruption(const ObjectId& id) { store_.read_verified_object(id); }
 
+std::vector<std::string> ReplicatedStore::list_saved_runs(Epoch first, Epoch last) {
+  std::vector<std::string> paths;
+  for (const RunName& name : store_.get_runs().list_runs(first, last)) {
+    paths.push_back(fmt::format("{}/{}", data_directory_, get_run_path(name)));
+  }
+  return paths;
+}
+
+bool ReplicatedStore::repair_run_page(const std::string& path, uint64_t page_index) {
+  const std::optional<RunName> name =
+      parse_run_name(std::filesystem::path(path).filename().string());
+  return name && store_.get_runs().repair_page(*name, page_index, kPageRepairTimeoutUs);
+}
+
 std::string ReplicatedStore::get_cache_directory(Epoch epoch) {
   std::string path = get_cache_path(epoch);
   std::error_code error;  // The caller's write reports it.

@@ -2,6 +2,7 @@
 
 #include <condition_variable>
 
+#include "collector/replication/batch_restorer.h"
 #include "collector/replication/replica.h"
 
 namespace flowstitch::collector {
@@ -13,11 +14,12 @@ class ReplicatedStore final : public ObjectStore {
   using TaskPoster = std::function<void(std::function<void(int64_t now_us)>)>;
 
   ReplicatedStore(Replica& replica, LocalStore& store, std::string data_directory,
-                  TaskPoster post_task)
+                  TaskPoster post_task, const RestoreOptions& restore_options = {})
       : replica_(replica),
         store_(store),
         data_directory_(std::move(data_directory)),
-        post_task_(std::move(post_task)) {}
+        post_task_(std::move(post_task)),
+        restorer_(store, restore_options) {}
 
   // Call these when the replica's thread starts and stops. At other times quorum calls fail.
   void open();
@@ -33,6 +35,11 @@ class ReplicatedStore final : public ObjectStore {
   std::shared_ptr<PinnedSnapshot> pin_epochs(Epoch first, Epoch last) override;
   void write_quorum(const StoredObject& object) override;
   void report_corruption(const ObjectId& id) override;
+  EpochSnapshotPointer load_batches(const EpochSnapshotPointer& snapshot) override {
+    return restorer_.load_batches(snapshot);
+  }
+  std::vector<std::string> list_saved_runs(Epoch first, Epoch last) override;
+  bool repair_run_page(const std::string& path, uint64_t page_index) override;
   std::string get_cache_directory(Epoch epoch) override;
   std::string get_cache_path(Epoch epoch) override;
 
@@ -46,6 +53,7 @@ class ReplicatedStore final : public ObjectStore {
   LocalStore& store_;
   std::string data_directory_;
   TaskPoster post_task_;
+  BatchRestorer restorer_;
   std::mutex mutex_;
   std::condition_variable result_condition_;
   bool is_closed_ = true;

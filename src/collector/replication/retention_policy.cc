@@ -90,7 +90,7 @@ Epoch RetentionPolicy::apply_size_limit(Epoch open_epoch,
   Epoch end = kFirstTimedEpoch;
   for (const EpochUsage& usage : epochs) {
     if (used_bytes <= expiry_bytes || usage.epoch + kProtectedEpochCount >= open_epoch) break;
-    used_bytes -= usage.bytes;
+    used_bytes -= usage.bytes + usage.run_bytes;
     end = usage.epoch + 1;
   }
   return end;

@@ -20,19 +20,34 @@ Scrubber::Scrubber(LocalStore& store) : store_(store) {
 }
 
 uint64_t Scrubber::verify_next_objects() {
-  if (ids_.empty()) {
+  if (ids_.empty() && runs_.empty()) {
+    const Epoch former_end = end_;
     const auto selections = store_.select_epochs(0, end_ - 1, 1);
     end_ = selections.empty() ? 0 : selections[0].epoch;
     ids_ = store_.read_inventory(end_).second;
+    runs_ = store_.get_runs().list_runs(end_, former_end - 1);
+    std::erase_if(runs_, [&](const RunName& name) { return name.last >= former_end; });
   }
-  uint64_t byte_count = 0;
+  uint64_t byte_count = runs_.empty() ? 0 : verify_next_pages();
   for (size_t count = 0; count < kScrubObjectsPerCall && !ids_.empty(); ++count, ids_.pop_back()) {
     if (const auto record = store_.read_verified_object(ids_.back()))
       byte_count += record->info.size;
   }
-  if (ids_.empty()) {
+  if (ids_.empty() && runs_.empty()) {
     find_omitted_objects();
     save_position();
+  }
+  return byte_count;
+}
+
+uint64_t Scrubber::verify_next_pages() {
+  const RunName name = runs_.back();
+  const uint64_t byte_count =
+      store_.get_runs().read_chunk(name, next_page_, name.page_count).size();
+  next_page_ += kPagesPerChunk;
+  if (next_page_ >= name.page_count) {
+    runs_.pop_back();
+    next_page_ = 0;
   }
   return byte_count;
 }
@@ -52,7 +67,7 @@ void Scrubber::find_omitted_objects() {
           store_.get_disk().map_file(get_segment_path(end_, segment)).substr(0, size);
       for (const auto& [info, offset] : scan_object_file(file.view()).objects) {
         if (info.id.epoch != end_ || index->entries.contains(info.id) ||
-            !has_valid_content(file.view(), {info, offset}))
+            is_stub(info.id, info.size) || !has_valid_content(file.view(), {info, offset}))
           continue;
         omitted_objects_.push_back(
             {info, file.substr(offset, info.size), store_.get_min_age_us(info.id.epoch)});

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "collector/replication/sorted_ids.h"
 #include "common/base/error.h"
 #include "common/base/log.h"
 #include "common/protocol/object_ids.h"
@@ -11,6 +12,11 @@ namespace flowstitch::collector {
 uint64_t hash_object_id(const ObjectId& id) { return compute_checksum(encode_object_id(id)); }
 
 bool EpochSelection::contains_object(const ObjectId& id, RecordPosition position) const {
+  if (generation && generation->final_entries) {
+    const auto entry = generation->final_entries->find(id);
+    position = entry == generation->final_entries->end() ? RecordPosition{UINT32_MAX}
+                                                         : entry->second.position;
+  }
   return (segment_sizes && segment_sizes->contains(position.segment) &&
           position.offset <= segment_sizes->at(position.segment)) ||
          std::ranges::binary_search(later_ids, id);
@@ -38,6 +44,7 @@ StoredEpoch::StoredEpoch(Disk& disk, Epoch epoch) : disk_(disk), epoch_(epoch) {
   if (!summary.segment_sizes.empty()) next_segment_ = summary.segment_sizes.rbegin()->first + 1;
   digest_ = summary.digest;
   object_count_ = summary.object_count;
+  batch_counts_ = summary.batch_counts;
   write_time_us_ = summary.write_time_us;
   if (summary.segment_sizes != segment_sizes_ || has_unscanned_data_) {
     read_entries(read_stored_index());
@@ -72,6 +79,14 @@ std::vector<ObjectId> StoredEpoch::list_ids(std::optional<ObjectKind> kind) {
   return ids;
 }
 
+std::vector<ObjectId> StoredEpoch::list_batches(bool are_stubs) {
+  std::vector<ObjectId> ids = list_ids(ObjectKind::kBatch);
+  std::erase_if(ids, [&](const ObjectId& id) {
+    return is_stub(id, index_->entries.at(id).size) != are_stubs;
+  });
+  return ids;
+}
+
 std::optional<ObjectRecord> StoredEpoch::map_object(const ObjectId& id) {
   if (!contains_object(id)) return std::nullopt;
   return map_entry(id, index_->entries.at(id));
@@ -93,7 +108,7 @@ std::vector<ObjectRecord> StoredEpoch::map_objects(const EpochSelection& selecti
 
 EpochIndex StoredEpoch::copy_index() {
   const Index& index = load_index();
-  return {segment_sizes_, digest_, object_count_, index.entries, write_time_us_};
+  return {segment_sizes_, digest_, object_count_, index.entries, write_time_us_, batch_counts_};
 }
 
 void StoredEpoch::add_objects(uint32_t segment, uint64_t segment_size,
@@ -103,10 +118,37 @@ void StoredEpoch::add_objects(uint32_t segment, uint64_t segment_size,
   shared_segment_sizes_ = std::make_shared<SegmentSizes>(segment_sizes_);
   for (const auto& [info, offset] : objects) {
     const IndexEntry entry{{segment, offset}, info.checksum, info.size};
-    if (index.entries.emplace(info.id, entry).second) digest_ += hash_object_id(info.id);
+    if (index.entries.emplace(info.id, entry).second) {
+      digest_ += hash_object_id(info.id);
+      if (info.id.kind == ObjectKind::kBatch) ++get_batch_count(entry);
+    }
     unreadable_ids_.erase(info.id);
   }
   object_count_ = index.entries.size();
+}
+
+void StoredEpoch::replace_segments(uint32_t segment, uint64_t segment_size,
+                                   std::span<const ObjectLocation> objects) {
+  generation_->final_entries = std::move(load_index().entries);
+  generation_ = std::make_shared<SegmentGeneration>();
+  index_ = Index();
+  segment_sizes_.clear();
+  digest_ = 0;
+  batch_counts_ = BatchCounts();
+  add_objects(segment, segment_size, objects);
+}
+
+void StoredEpoch::discard_stubs(std::span<const ObjectId> listed_ids) {
+  const std::vector<ObjectId> ids = subtract_ids(list_batches(true), listed_ids);
+  if (ids.empty()) return;
+  log_error(
+      "the run with {} batches of epoch {} is missing; restoring them from the other replicas",
+      ids.size(), epoch_);
+  for (const ObjectId& id : ids) remove_entry(id);
+}
+
+size_t& StoredEpoch::get_batch_count(const IndexEntry& entry) {
+  return entry.size == 0 ? batch_counts_->stubs : batch_counts_->with_content;
 }
 
 void StoredEpoch::discard_object(const ObjectId& id, ContentState state) {
@@ -124,7 +166,9 @@ void StoredEpoch::discard_object(const ObjectId& id, ContentState state) {
 }
 
 void StoredEpoch::remove_entry(const ObjectId& id) {
-  discarded_positions_.insert(index_->entries.extract(id).mapped().position);
+  const IndexEntry entry = index_->entries.extract(id).mapped();
+  discarded_positions_.insert(entry.position);
+  if (id.kind == ObjectKind::kBatch) --get_batch_count(entry);
   digest_ -= hash_object_id(id);
   --object_count_;
   has_loss_ = true;
@@ -152,6 +196,7 @@ void StoredEpoch::replace_objects(StoredEpoch reopened) {
   next_segment_ = std::max(next_segment_, reopened.next_segment_);
   digest_ = reopened.digest_;
   object_count_ = reopened.object_count_;
+  batch_counts_ = reopened.batch_counts_;
   discarded_positions_ = std::move(reopened.discarded_positions_);
   unreadable_ids_ = std::move(reopened.unreadable_ids_);
   has_unscanned_data_ = false;
@@ -194,20 +239,25 @@ void StoredEpoch::read_entries(EpochIndex stored) {
     return !segment_sizes_.contains(segment) || segment_sizes_.at(segment) < size;
   };
   if (std::ranges::any_of(stored.segment_sizes, is_truncated)) stored = {};
-  for (const auto& [segment, size] : segment_sizes_) {
-    scan_segment(segment, stored.segment_sizes[segment], size, stored.entries);
-  }
   std::erase_if(stored.entries, [&](const auto& entry) {
     return discarded_positions_.contains(entry.second.position);
   });
+  for (const auto& [segment, size] : segment_sizes_) {
+    scan_segment(segment, stored.segment_sizes[segment], size, stored.entries);
+  }
   digest_ = 0;
-  for (const auto& [id, entry] : stored.entries) digest_ += hash_object_id(id);
+  batch_counts_ = BatchCounts();
+  for (const auto& [id, entry] : stored.entries) {
+    digest_ += hash_object_id(id);
+    if (id.kind == ObjectKind::kBatch) ++get_batch_count(entry);
+  }
   object_count_ = stored.entries.size();
   index_ = Index{std::move(stored.entries)};
 }
 
 // A power loss can leave a valid header before content that never reached the disk, so the content
-// is verified too. A later record of the same id replaces a corrupt one.
+// is verified too. A later record of the same id replaces a corrupt one. A stub replaces nothing,
+// so that an interrupted rewrite is repeated.
 void StoredEpoch::scan_segment(uint32_t segment, uint64_t begin, uint64_t end,
                                IndexEntries& entries) {
   if (begin == end) return;
@@ -223,7 +273,9 @@ void StoredEpoch::scan_segment(uint32_t segment, uint64_t begin, uint64_t end,
   for (const auto& [info, offset] : scan.objects) {
     const ContentState state = check_content(tail.view().substr(offset, info.size), info.checksum);
     if (state == ContentState::kValid) {
-      entries[info.id] = {{segment, begin + offset}, info.checksum, info.size};
+      const IndexEntry entry{{segment, begin + offset}, info.checksum, info.size};
+      if (discarded_positions_.contains(entry.position)) continue;
+      if (!is_stub(info.id, info.size) || !entries.contains(info.id)) entries[info.id] = entry;
     } else {
       scan.unreadable_bytes += info.size;
       scan.has_read_error |= state == ContentState::kUnreadable;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "collector/replication/sorted_ids.h"
 #include "common/base/elapsed.h"
 #include "common/protocol/object_ids.h"
 
@@ -11,13 +12,6 @@ namespace {
 constexpr size_t kMaxComparedEpochCount = 512;
 constexpr int kOffersPerRetryInterval = 10;
 constexpr int kTransferRetryCount = 8;
-
-std::vector<ObjectId> subtract_ids(const std::vector<ObjectId>& ids,
-                                   const std::vector<ObjectId>& removed_ids) {
-  std::vector<ObjectId> remainder;
-  std::ranges::set_difference(ids, removed_ids, std::back_inserter(remainder));
-  return remainder;
-}
 
 bool is_urgent(SyncMode mode) {
   return mode == SyncMode::kCatchUp || mode == SyncMode::kAwaitReadable;

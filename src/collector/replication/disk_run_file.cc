@@ -1,0 +1,66 @@
+#include "collector/replication/disk_run_file.h"
+
+#include <algorithm>
+
+#include "common/base/error.h"
+
+namespace flowstitch::collector {
+namespace {
+
+std::string read_or_empty(Disk& disk, const std::string& path, uint64_t offset, size_t size) {
+  try {
+    return disk.read_at(path, offset, size);
+  } catch (const Error&) {
+    return {};
+  }
+}
+
+class DiskRunFile final : public RunFile {
+ public:
+  DiskRunFile(Disk& disk, std::string path, uint64_t page_count, PageRepairer repair_page)
+      : disk_(disk),
+        path_(std::move(path)),
+        page_count_(page_count),
+        repair_page_(std::move(repair_page)) {}
+
+  uint64_t get_size() const override { return page_count_ * kRunPageSize; }
+  bool read_bytes(uint64_t offset, std::span<char> output) const override {
+    const std::string bytes = read_or_empty(disk_, path_, offset, output.size());
+    std::ranges::copy(bytes, output.begin());
+    return bytes.size() == output.size();
+  }
+  bool request_repair(uint64_t page_index) const override {
+    return repair_page_ && repair_page_(page_index);
+  }
+
+ private:
+  Disk& disk_;
+  const std::string path_;
+  const uint64_t page_count_;
+  const PageRepairer repair_page_;
+};
+
+}  // namespace
+
+RunFilePointer open_disk_run_file(Disk& disk, const std::string& path, uint64_t page_count,
+                                  PageRepairer repair_page) {
+  return std::make_shared<DiskRunFile>(disk, path, page_count, std::move(repair_page));
+}
+
+PageRanges find_valid_pages(std::string_view pages, uint64_t first_page) {
+  PageRanges valid_pages;
+  for (uint64_t index = first_page; pages.size() >= kRunPageSize; ++index) {
+    if (is_valid_page(index, pages.substr(0, kRunPageSize)))
+      valid_pages.push_back({index, index + 1});
+    pages.remove_prefix(kRunPageSize);
+  }
+  return normalize_ranges(std::move(valid_pages));
+}
+
+std::string read_pages(Disk& disk, const std::string& path, uint64_t first_page,
+                       uint64_t end_page) {
+  return read_or_empty(disk, path, first_page * kRunPageSize,
+                       (end_page - first_page) * kRunPageSize);
+}
+
+}  // namespace flowstitch::collector
