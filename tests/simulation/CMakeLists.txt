@@ -3,7 +3,8 @@ list(FILTER sources EXCLUDE REGEX "_(main|test)\\.cc$")
 add_library(simulation STATIC ${sources})
 target_include_directories(simulation PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(simulation PUBLIC flowstitch_collector_billing
-                      flowstitch_collector_replication flowstitch_collector_versions
+                      flowstitch_collector_compaction flowstitch_collector_index
+                      flowstitch_collector_versions
                       flowstitch_controller_node flowstitch_feed flowstitch_router_node)
 
 if(FLOWSTITCH_SANITIZERS MATCHES address)

@@ -31,6 +31,11 @@ void intercept_message(Cluster& cluster, NodeId destination, Message& message) {
         has_size_limit ? cluster.timing.get_epoch(cluster.scheduler.get_time_us()) : 0);
     message = make_message(message.channel, header, message.payload);
   }
+  if (message.channel == Channel::kCompaction &&
+      (cluster.bug == InjectedBug::kForgedRunListings ||
+       cluster.bug == InjectedBug::kForgedPeriodDigests)) {
+    forge_period_reply(cluster, destination.index, message);
+  }
   if (destination.role != Role::kRouter || message.channel == Channel::kUpload ||
       message.channel == Channel::kClock) {
     return;

@@ -6,13 +6,14 @@
 #include "router/node/stop_record.h"
 #include "tests/simulation/chain_checker.h"
 #include "tests/simulation/process.h"
-#include "tests/simulation/storage_checker.h"
+#include "tests/simulation/run_checker.h"
 #include "tests/support/memory_etcd.h"
 
 namespace flowstitch::simulation {
 
 inline constexpr Epoch kFirstSimulatedEpoch = 1'000'000;
 inline constexpr Epoch kFaultEpochCount = 6;
+inline constexpr Epoch kCompactedEnd = kFirstSimulatedEpoch + kFaultEpochCount;
 inline constexpr uint16_t kControllerCount = 3;
 
 // One simulated deployment. All of its parameters derive from the seed.
@@ -36,6 +37,9 @@ struct Cluster {
   ChainChecker chain_checker{checker};
   StorageSetup storage;
   StorageChecker storage_checker;
+  RunChecker run_checker{storage_checker, checker};
+  // Called before a collector changes a run, or a segment of an epoch that has a run.
+  std::function<void(Host& host)> handle_compaction_step = [](Host&) {};
   MemoryEtcd etcd;
   int etcd_outage_count = 0;
   bool has_reliable_feed = false;    // The last feed has no fault.
@@ -64,6 +68,11 @@ void start_controller(Cluster& cluster, Process& process);
 void start_collector(Cluster& cluster, Process& process);
 // Adds the services of derived data to the collector in `process`.
 void start_pipeline(Cluster& cluster, Process& process, collector::ArrivalNotifier& arrivals);
+// Adds the compactor to the collector in `process`. It compacts the epochs before kCompactedEnd.
+void start_compaction(Cluster& cluster, Process& process, TaskExecutor& write_executor);
+void forge_period_reply(Cluster& cluster, uint16_t receiver_index, Message& message);
+// Describes an unfinished compaction or repair. Empty if there is none.
+std::string find_uncompacted_epoch(Cluster& cluster);
 void start_feed(Cluster& cluster, Process& process);
 
 }  // namespace flowstitch::simulation

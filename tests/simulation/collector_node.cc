@@ -22,25 +22,68 @@ class ObservedDisk final : public ForwardingDisk {
       observed_sizes_.erase(observed_sizes_.lower_bound(path + '/'),
                             observed_sizes_.lower_bound(path + '0'));
     }
+    announce_step(path);
+    if (cluster_.profile == Profile::kCompaction && store_ != nullptr &&
+        (path.ends_with(".objects") || is_saved_run(path))) {
+      cluster_.run_checker.check_removal(host_.id.index, host_.disk, path,
+                                         store_->get_first_retained_epoch());
+    }
     host_.disk.remove_path(path);
+  }
+  void append_to_file(const std::string& path, std::span<const std::string_view> parts) override {
+    announce_step(path);
+    host_.disk.append_to_file(path, parts);
+  }
+  void write_at(const std::string& path, uint64_t offset, std::string_view content) override {
+    announce_step(path);
+    if (path.starts_with(collector::kRunDirectory))
+      cluster_.checker.increment_counter(is_saved_run(path) ? "repaired_run" : "copied_run");
+    host_.disk.write_at(path, offset, content);
+  }
+  void link_file(const std::string& path, const std::string& new_path) override {
+    announce_step(new_path);
+    host_.disk.link_file(path, new_path);
   }
 
   void sync_file(const std::string& path) override {
     if (cluster_.bug == InjectedBug::kSkippedSync) return;
+    announce_step(path);
+    if (cluster_.bug == InjectedBug::kUnsyncedRuns && is_saved_run(path)) return;
     host_.disk.sync_file(path);
     const SharedBytes file = map_file(path);
+    if (is_saved_run(path)) cluster_.run_checker.observe_run(host_.id.index, file);
+    if (path.starts_with(collector::kRunDirectory)) return;
     const SharedBytes tail = file.substr(std::exchange(observed_sizes_[path], file.size()));
     for (const auto& [info, offset] : scan_object_file(tail.view()).objects) {
       const SharedBytes content = tail.substr(offset, info.size);
       if (compute_checksum(content.view()) != info.checksum) continue;
+      if (cluster_.profile == Profile::kCompaction && info.id.kind == ObjectKind::kBatch) {
+        cluster_.run_checker.observe_batch(host_.id.index, {info.id, content});
+      }
       cluster_.storage_checker.observe_sync(host_.id.index, {info.id, content},
                                             host_.process->get_wrong_offset_us());
     }
   }
 
+  void set_store(collector::LocalStore& store) { store_ = &store; }
+
  private:
+  static bool is_saved_run(const std::string& path) {
+    return path.starts_with(collector::kRunDirectory) && path.ends_with(".run");
+  }
+
+  void announce_step(const std::string& path) {
+    if (cluster_.profile != Profile::kCompaction || store_ == nullptr) return;
+    const Epoch epoch = std::strtoull(path.substr(path.find('/') + 1).c_str(), nullptr, 10);
+    if (path.starts_with(collector::kRunDirectory) ||
+        (path.starts_with("epochs/") && !store_->get_runs().list_runs(epoch, epoch).empty())) {
+      cluster_.handle_compaction_step(host_);
+    }
+  }
+
   Cluster& cluster_;
   Host& host_;
+  collector::LocalStore* store_ = nullptr;  // Null during its construction.
   std::map<std::string, size_t> observed_sizes_;
 };
 
@@ -114,7 +157,9 @@ class Client {
   void check_all_flows() {
     std::vector<collector::MergedEpoch> epochs;
     EpochSnapshotPointer previous;
-    for (const auto& snapshot : store_.read_retained(kFirstTimedEpoch, 2 * kFirstSimulatedEpoch)) {
+    for (const auto& stored : store_.read_retained(kFirstTimedEpoch, 2 * kFirstSimulatedEpoch)) {
+      const EpochSnapshotPointer snapshot = store_.load_batches(stored);
+      if (snapshot != stored) cluster_.checker.increment_counter("restored_epoch");
       if (snapshot->epoch < store_.get_first_served_epoch()) {
         previous = snapshot;
         continue;
@@ -155,8 +200,9 @@ void start_collector(Cluster& cluster, Process& process) {
   if (cluster.bug != InjectedBug::kLostArrivals) {
     store_options.handle_arrival = [&](Epoch epoch) { arrivals.notify_listeners(epoch); };
   }
-  auto& store = process.add_component<collector::LocalStore>(
-      process.add_component<ObservedDisk>(cluster, host), store_options);
+  auto& disk = process.add_component<ObservedDisk>(cluster, host);
+  auto& store = process.add_component<collector::LocalStore>(disk, store_options);
+  disk.set_store(store);
   cluster.local_stores[host.id.index] = &store;
   const collector::ReplicaOptions options{
       host.id.index, cluster.timing, cluster.storage.limits[host.id.index], cluster.storage.shards};
@@ -173,6 +219,8 @@ void start_collector(Cluster& cluster, Process& process) {
                   cluster.bug == InjectedBug::kLoneShards ? ShardLayout() : cluster.storage.shards);
   process.add_component<Client>(cluster, process);
   if (cluster.profile == Profile::kPipeline) start_pipeline(cluster, process, arrivals);
+  if (cluster.profile == Profile::kCompaction)
+    start_compaction(cluster, process, environment.write_executor);
   process.start_ticks(60 * kMillisecondUs);
 }
 

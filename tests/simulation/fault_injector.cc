@@ -28,6 +28,7 @@ FaultInjector::FaultInjector(Cluster& cluster, int64_t period_us)
   });
   if (cluster_.profile == Profile::kShardOutage) schedule_shard_outage(period_us);
   if (cluster_.profile == Profile::kSeveralFeeds) schedule_feed_faults(period_us);
+  if (cluster_.profile == Profile::kCompaction) schedule_compaction_faults(period_us);
   if (cluster_.profile == Profile::kClockSteps) schedule_lasting_step(period_us);
   if (cluster_.profile != Profile::kLongOutage) return;
   const int64_t start_us = cluster_.timing.epoch_us / 2;
@@ -50,6 +51,42 @@ void FaultInjector::schedule_feed_faults(int64_t period_us) {
                                 is_link ? change_link() : (this->*start)(draw_host(Role::kFeed)));
     });
   }
+}
+
+// Any change of a file in a compaction may be the last that a process makes.
+void FaultInjector::schedule_compaction_faults(int64_t period_us) {
+  const int64_t end_us = scheduler_.get_time_us() + period_us + cluster_.timing.epoch_us;
+  const double probability = std::array{0.005, 0.02, 0.05}[scheduler_.draw_index(3)];
+  cluster_.handle_compaction_step = [this, end_us, probability](Host& host) {
+    if (scheduler_.get_time_us() < end_us && scheduler_.draw_boolean(probability)) {
+      interrupt_compaction(host, scheduler_.draw_integer(1, cluster_.timing.epoch_us / 4));
+    }
+  };
+  for (int64_t count = scheduler_.draw_integer(0, 3); count > 0; --count) {
+    scheduler_.schedule_event(scheduler_.draw_integer(period_us / 3, period_us), [this] {
+      Host& host = draw_host(Role::kCollector);
+      if (const Repair repair =
+              scheduler_.draw_boolean(0.6) ? damage_run(host) : replace_disk(host, {}))
+        repair();
+    });
+  }
+}
+
+// The running task continues, so its later changes are undone.
+void FaultInjector::interrupt_compaction(Host& host, int64_t duration_us) {
+  scheduler_.schedule_event(
+      0, [this, &host, duration_us, disk = host.disk, process = std::weak_ptr(host.process)] {
+        if (process.expired()) return;
+        host.disk = disk;
+        const size_t kind = scheduler_.draw_index(4);
+        Repair repair = kind == 0   ? replace_disk(host, {})
+                        : kind == 1 ? crash_all_collectors()
+                        : kind == 2 ? crash_host(host)
+                                    : nullptr;
+        cluster_.checker.increment_counter(std::array{"step_wipe", "step_outage", "step_power_loss",
+                                                      "step_kill"}[repair ? kind : 3]);
+        scheduler_.schedule_event(duration_us, repair ? std::move(repair) : stop_process(host));
+      });
 }
 
 // The shard returns while no controller runs, and a router then asks for the current version.
@@ -260,6 +297,21 @@ FaultInjector::Repair FaultInjector::flip_bit(Host& host) {
   if (!may_lose_data(host)) return nullptr;
   has_latent_corruption_ |= host.id.role == Role::kCollector;
   host.disk.flip_bit(scheduler_.draw_integer(0, INT64_MAX));
+  return stop_process(host);
+}
+
+// Overwrites a page of a run, truncates the run or removes it.
+FaultInjector::Repair FaultInjector::damage_run(Host& host) {
+  const std::vector<std::string> names = host.disk.list_directory(collector::kRunDirectory);
+  if (names.empty() || !may_lose_data(host)) return nullptr;
+  has_latent_corruption_ = true;
+  const std::string path =
+      fmt::format("{}/{}", collector::kRunDirectory, names[scheduler_.draw_index(names.size())]);
+  std::string content(host.disk.map_file(path).view());
+  const size_t offset = scheduler_.draw_index(content.size() + 1);
+  content.replace(offset, scheduler_.draw_boolean(0.7) ? 6 : content.size(), "damage");
+  host.disk.remove_path(path);
+  if (scheduler_.draw_boolean(0.8)) host.disk.write_at(path, 0, content);
   return stop_process(host);
 }
 

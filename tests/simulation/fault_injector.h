@@ -24,6 +24,8 @@ class FaultInjector {
   void schedule_lasting_step(int64_t period_us);
   void schedule_feed_faults(int64_t period_us);
   void schedule_shard_outage(int64_t period_us);
+  void schedule_compaction_faults(int64_t period_us);
+  void interrupt_compaction(Host& host, int64_t duration_us);
   void start_fault(int64_t duration_us);
   Host& draw_host(std::optional<Role> role = {});
   bool may_lose_data(const Host& host);
@@ -38,6 +40,7 @@ class FaultInjector {
   Repair partition_host(Host& host);
   Repair replace_disk(Host& host, const MemoryDisk& replacement);
   Repair flip_bit(Host& host);
+  Repair damage_run(Host& host);
   Repair fail_writes(Host& host);
   Repair offset_clock(Host& host);
   Repair step_clocks(const ClockStep& step);

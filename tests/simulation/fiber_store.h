@@ -1,5 +1,6 @@
 #pragma once
 
+#include "collector/replication/batch_restorer.h"
 #include "common/protocol/object_store.h"
 #include "tests/simulation/cluster.h"
 
@@ -18,6 +19,9 @@ class FiberStore final : public ObjectStore {
   std::shared_ptr<PinnedSnapshot> pin_epochs(Epoch first, Epoch last) override;
   void write_quorum(const StoredObject& object) override;
   void report_corruption(const ObjectId& id) override { store_.read_verified_object(id); }
+  EpochSnapshotPointer load_batches(const EpochSnapshotPointer& snapshot) override {
+    return restorer_.load_batches(snapshot);
+  }
 
   std::string get_cache_directory(Epoch) override { throw Error("the simulation has no paths"); }
   SharedBytes read_cache_file(Epoch epoch, std::string_view name) override;
@@ -35,6 +39,7 @@ class FiberStore final : public ObjectStore {
   FiberExecutor& executor_;
   collector::Replica& replica_;
   collector::LocalStore& store_;
+  collector::BatchRestorer restorer_{store_, {.repair_timeout_us = 0}};
   collector::QuorumResult result_;
 };
 

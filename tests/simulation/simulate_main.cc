@@ -11,12 +11,14 @@ int main(int argument_count, char** arguments) {
                                                 {"shard-outage", Profile::kShardOutage},
                                                 {"several-feeds", Profile::kSeveralFeeds},
                                                 {"storage", Profile::kStorage},
+                                                {"compaction", Profile::kCompaction},
                                                 {"clock-steps", Profile::kClockSteps}};
   const auto profile = profiles.find(argument_count == 4 ? arguments[3] : "basic");
   if (argument_count < 3 || argument_count > 4 || profile == profiles.end()) {
     fmt::print(stderr,
                "usage: simulate FIRST_SEED SEED_COUNT "
-               "[basic|pipeline|long-outage|router-stops|shard-outage|several-feeds|storage|clock-"
+               "[basic|pipeline|long-outage|router-stops|shard-outage|several-feeds|storage|"
+               "compaction|clock-"
                "steps]\n");
     return 2;
   }

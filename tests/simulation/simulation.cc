@@ -40,6 +40,9 @@ std::string find_divergence(Cluster& cluster, Epoch epoch) {
   for (uint16_t shard = 0; shard < cluster.storage.shards.get_shard_count(); ++shard) {
     if (!have_equal_replicas(cluster, shard, epoch)) return "the replicas hold different objects";
   }
+  if (cluster.profile == Profile::kCompaction) {
+    if (std::string cause = find_uncompacted_epoch(cluster); !cause.empty()) return cause;
+  }
 
   const pb::CoverageSummary& summary = cluster.latest_summaries[epoch];
   if (!summary.is_final()) return "the report is not final";

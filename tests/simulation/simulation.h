@@ -22,9 +22,11 @@ enum class Property {
   kCurrentFlows,     // In this and the next two, cached data gives the answer of a new computation.
   kCurrentCoverage,
   kCurrentBills,
-  kMonotonicTime,   // A node's time never goes back.
-  kAgreedTime,      // It is far from true time only if two collectors have proposed that.
-  kRedundantFeeds,  // While one feed has no fault, the routing history has no gap.
+  kMonotonicTime,    // A node's time never goes back.
+  kAgreedTime,       // It is far from true time only if two collectors have proposed that.
+  kRedundantFeeds,   // While one feed has no fault, the routing history has no gap.
+  kReplacedBatches,  // A replica deletes a batch only once it and a peer have synced runs of it.
+  kNestedRuns,       // A run lists only batches that all three replicas have held.
 };
 
 // Defects that a test injects around the production code, to show that each checker can fail.
@@ -50,6 +52,9 @@ enum class InjectedBug {
   kTrustedBootClock,     // A starting node admits its system clock without votes.
   kStaleFeeds,           // Feeds report no change after their start.
   kSharedRetractions,    // A restarted feed retracts the histories of all feeds.
+  kUnsyncedRuns,         // Collectors do not sync runs.
+  kForgedRunListings,    // A peer claims that its runs list every batch.
+  kForgedPeriodDigests,  // A peer claims to have the same digests.
 };
 
 enum class Profile {
@@ -61,6 +66,7 @@ enum class Profile {
   kSeveralFeeds,  // Like kBasic with three feeds, more faults of them, and more link changes.
   kStorage,       // Adds to kBasic: several shards, an added shard, retention limits and orderly
                   // restarts.
+  kCompaction,    // Adds to kStorage: runs replace batches, with faults in each step of that.
   kClockSteps,    // Adds to kStorage: steps of up to 20 days on any set of nodes.
 };
 

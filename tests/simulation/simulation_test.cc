@@ -13,6 +13,7 @@ constexpr uint64_t kLongOutageSeedCount = 40;
 constexpr uint64_t kShardOutageSeedCount = 20;
 constexpr uint64_t kSeveralFeedsSeedCount = 30;
 constexpr uint64_t kStorageSeedCount = 20;
+constexpr uint64_t kCompactionSeedCount = 40;
 constexpr uint64_t kPipelineSeedCount = 8;
 constexpr uint64_t kSeedsPerThread = 20;
 
@@ -68,6 +69,19 @@ TEST_F(SimulationTest, KeepsEveryPromiseWhileRoutersStopAndLoseManifests) {
 TEST_F(SimulationTest, KeepsEveryPromiseWithShardsAndRetention) {
   run_seeds(kStorageSeedCount, Profile::kStorage,
             {"deletion_by_age", "deletion_by_size", "fault_dead_replica"});
+}
+
+TEST_F(SimulationTest, KeepsEveryPromiseWhileRunsReplaceBatches) {
+  run_seeds(kCompactionSeedCount, Profile::kCompaction,
+            {"replaced_segment", "superseded_run", "restored_epoch", "copied_run", "repaired_run",
+             "step_kill", "step_power_loss", "step_outage", "step_wipe", "deletion_by_age"});
+}
+
+TEST_F(SimulationTest, EachCompactionCheckerDetectsAnInjectedBug) {
+  constexpr Profile kProfile = Profile::kCompaction;
+  EXPECT_TRUE(is_detected(InjectedBug::kUnsyncedRuns, Property::kReplacedBatches, kProfile));
+  EXPECT_TRUE(is_detected(InjectedBug::kForgedRunListings, Property::kReplacedBatches, kProfile));
+  EXPECT_TRUE(is_detected(InjectedBug::kForgedPeriodDigests, Property::kNestedRuns, kProfile));
 }
 
 TEST_F(SimulationTest, KeepsEveryPromiseWhileAShardHasNoQuorum) {

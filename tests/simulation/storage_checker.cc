@@ -32,6 +32,12 @@ StorageSetup draw_storage_setup(Scheduler& scheduler, const Timing& timing, Prof
     if (scheduler.draw_boolean(0.6))
       limits.retention_us = scheduler.draw_integer(0, 4 * timing.epoch_us);
   }
+  if (profile == Profile::kCompaction) {
+    setup.period_epoch_count = scheduler.draw_integer(1, 2);
+    // Most runs should outlive the faults.
+    if (scheduler.draw_boolean(0.6))
+      limits.retention_us = collector::MaintenanceOptions().retention_us;
+  }
   setup.limits.resize(size_t{setup.shards.get_shard_count()} * kReplicaCount, limits);
   for (collector::MaintenanceOptions& replica_limits : setup.limits) {
     if (profile >= Profile::kStorage && scheduler.draw_boolean(0.25)) {

@@ -11,6 +11,7 @@ namespace flowstitch::simulation {
 struct StorageSetup {
   ShardLayout shards;
   std::vector<collector::MaintenanceOptions> limits;  // By collector index.
+  Epoch period_epoch_count = 1;                       // Of a run.
 
   uint16_t get_collector_count() const { return static_cast<uint16_t>(limits.size()); }
 };
@@ -46,6 +47,9 @@ class StorageChecker {
   // forgets an expiry that has passed the present.
   bool has_future_objects() const;
   void forget_future_objects();
+  size_t count_synced_copies(uint16_t shard, const ObjectId& id) const {
+    return shards_[shard].at(id).synced_replicas.count();
+  }
   void check_deletion(uint16_t collector_index, Epoch epoch);
   void check_read(const ObservedRead& read, std::span<const EpochSnapshotPointer> snapshots);
 

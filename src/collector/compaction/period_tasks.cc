@@ -105,7 +105,7 @@ bool adopt_candidate(LocalStore& store, const Period& period, const RunName& nam
     const RunFilePointer file = open_unsaved_run(disk, kAdoptedRunPath);
     const bool is_agreed = read_run_summary(file).name == name;
     if (is_agreed) {
-      verify_run(store, file, threads, stop);
+      verify_candidate(store, file, threads, stop);
       store.get_runs().add_run(name, kAdoptedRunPath);
       find_candidate(store, period);  // Removes its name in the cache.
     }

@@ -17,7 +17,7 @@ struct RunSummary {
 };
 
 RunSummary read_run_summary(const RunFilePointer& file);
-// The sorted batches in [first, last].
+// The sorted batches in [first, last] that the run can replace.
 std::vector<ObjectId> list_run_batches(const RunFilePointer& file, Epoch first, Epoch last);
 // The batches in [first, last], sorted by id.
 std::vector<StoredObject> restore_run_batches(const RunFilePointer& file, Epoch first, Epoch last,
