@@ -1,1 +1,1 @@
-add_module(MODULES collector/replication)
+add_module(MODULES collector/replication TEST_MODULES collector/index)

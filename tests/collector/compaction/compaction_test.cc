@@ -1,0 +1,181 @@
+#include "tests/collector/compaction/compacting_shard.h"
+#include "tests/support/run_candidates.h"
+
+namespace flowstitch::collector {
+namespace {
+
+constexpr size_t kPeriodBatchCount = 2 * kPeriodEpochCount;
+constexpr RouterId kLateRouter = 2;
+
+class CompactionTest : public testing::Test, public CompactingShard {
+ protected:
+  CompactionTest() { save_period(kPeriodStart); }
+
+  void write_candidates() {
+    for (const uint16_t index : {0, 1, 2}) write_candidate(index);
+  }
+};
+
+TEST_F(CompactionTest, ReplacesBatchesWithoutChangingDigestsOrRecords) {
+  const QuorumResult before = read_quorum(0);
+  run_for(kSecondUs);
+  EXPECT_EQ(get_metric(0, "compaction_backlog_seconds"), kPeriodEpochCount);
+  ASSERT_TRUE(compact_period());
+  run_for(kSecondUs);
+  EXPECT_EQ(get_metric(0, "compaction_backlog_seconds"), 0);
+  for (const uint16_t index : {0, 1, 2}) {
+    EXPECT_EQ(list_runs(index), list_runs(0));
+    EXPECT_EQ(disks[index].get_used_bytes(get_test_candidate_path(kPeriodStart)), 0);
+    EXPECT_LT(disks[index].get_used_bytes("epochs"), kPeriodEpochCount * 500);
+    EXPECT_EQ(get_metric(index, "replica_corruptions_total"), 0);
+    start_replica(index);
+    EXPECT_TRUE(has_same_objects(read_quorum(index), before));
+    EXPECT_TRUE(has_all_records(index));
+  }
+}
+
+TEST_F(CompactionTest, LeavesRecentPeriodsAlone) {
+  constexpr Epoch kRecentStart = kPeriodStart + 9 * kPeriodEpochCount;
+  save_period(kRecentStart);
+  for (const uint16_t index : {0, 1, 2}) write_candidate(index, kRecentStart);
+  run_for(2 * kSecondUs);
+  EXPECT_TRUE(list_runs(0).empty());
+  EXPECT_TRUE(run_until([&] { return is_compacted(kRecentStart); }));
+}
+
+TEST_F(CompactionTest, DeletesNothingUntilAPeerHasARun) {
+  write_candidate(0);
+  run_for(5 * kSecondUs);
+  EXPECT_EQ(list_runs(0).size(), 1);
+  EXPECT_EQ(count_batches(0), kPeriodBatchCount);
+  write_candidate(1);
+  EXPECT_TRUE(run_until([&] { return count_batches(0) + count_batches(1) == 0; }));
+  EXPECT_EQ(count_batches(2), kPeriodBatchCount);
+}
+
+TEST_F(CompactionTest, SavesNoRunWhileAReplicaIsDown) {
+  write_candidates();
+  stop_replica(2);
+  run_for(5 * kSecondUs);
+  EXPECT_TRUE(list_runs(0).empty() && list_runs(1).empty());
+  start_replica(2);
+  EXPECT_TRUE(run_until([&] { return is_compacted(); }));
+}
+
+TEST_F(CompactionTest, SendsNothingToAPeerOfTheFormerRelease) {
+  for (const auto& process : processes) process->peer_release = Release::kVersion6;
+  run_for(kSecondUs);
+  observe_message = [](uint16_t, const Message& message) {
+    EXPECT_NE(message.channel, Channel::kCompaction);
+  };
+  write_candidates();
+  run_for(5 * kSecondUs);
+  EXPECT_EQ(count_batches(0), kPeriodBatchCount);
+}
+
+TEST_F(CompactionTest, IgnoresACandidateThatLacksAnObject) {
+  write_candidates();
+  save_objects({make_flow_batch(kPeriodStart, kLateRouter)});
+  run_for(5 * kSecondUs);
+  EXPECT_TRUE(list_runs(0).empty());
+}
+
+TEST_F(CompactionTest, RefusesACandidateWithOtherRecords) {
+  std::vector<MergeInput> inputs = read_test_inputs(get_store(0), kPeriodStart, kPeriodStart + 2);
+  const auto altered = std::make_shared<EpochSnapshot>(*inputs[2].snapshot);
+  altered->objects[0] = make_flow_batch(kPeriodStart + 2, 0, 39);
+  inputs[2].snapshot = altered;
+  for (MemoryDisk& disk : disks)
+    save_test_candidate(disk, kPeriodStart, write_test_run(inputs, kShardTiming));
+  run_for(5 * kSecondUs);
+  EXPECT_TRUE(disks[0].list_directory(kRunDirectory).empty());
+  EXPECT_EQ(disks[0].get_used_bytes(get_test_candidate_path(kPeriodStart)), 0);
+  EXPECT_TRUE(has_all_records(0));
+}
+
+TEST_F(CompactionTest, DeletesNothingDuringABackup) {
+  disks[0].set_foreign_lock(true);
+  write_candidates();
+  ASSERT_TRUE(run_until([&] { return count_batches(1) + count_batches(2) == 0; }));
+  run_for(3 * kSecondUs);
+  EXPECT_EQ(count_batches(0), kPeriodBatchCount);
+  disks[0].set_foreign_lock(false);
+  EXPECT_TRUE(run_until([&] { return is_compacted(); }));
+}
+
+TEST_F(CompactionTest, APinnedSnapshotKeepsExactlyItsObjects) {
+  const QuorumResult pinned = read_quorum(0);
+  const BatchRecords pinned_records = saved_records;
+  save_objects({make_flow_batch(kPeriodStart + 1, kLateRouter)});
+  ASSERT_TRUE(compact_period());
+  EXPECT_EQ(read_records(0, pinned), pinned_records);
+  save_objects({make_flow_batch(kPeriodStart + 1, kLateRouter + 1)});
+  ASSERT_TRUE(compact_period());
+  EXPECT_EQ(read_records(0, pinned), pinned_records);
+}
+
+TEST_F(CompactionTest, ALateBatchStaysBesideTheRunUntilASuccessorListsIt) {
+  ASSERT_TRUE(compact_period());
+  const std::vector<RunName> first_runs = list_runs(0);
+  stop_replica(2);
+  save_objects({make_flow_batch(kPeriodStart + 1, kLateRouter)});
+  start_replica(2);
+  run_for(3 * kSecondUs);
+  EXPECT_EQ(count_batches(2), 1);
+  EXPECT_TRUE(has_all_records(2));
+  EXPECT_EQ(get_metric(2, "compaction_backlog_seconds"), 0);
+  ASSERT_TRUE(compact_period());
+  EXPECT_EQ(list_runs(0).size(), 1);
+  EXPECT_NE(list_runs(0), first_runs);
+  EXPECT_TRUE(has_all_records(0));
+}
+
+TEST_F(CompactionTest, ReplacesWhatTwoDifferentRunsHaveInCommon) {
+  write_candidate(0);
+  run_for(2 * kSecondUs);
+  save_objects({make_flow_batch(kPeriodStart + 1, kLateRouter)});
+  write_candidate(1);
+  run_for(5 * kSecondUs);
+  EXPECT_NE(list_runs(0), list_runs(1));
+  EXPECT_EQ(count_batches(0), 1);
+  EXPECT_EQ(count_batches(1), 1);
+}
+
+TEST_F(CompactionTest, ARunExpiresWithItsLastEpoch) {
+  ASSERT_TRUE(compact_period());
+  for (const Epoch end : {kPeriodStart + 2, kPeriodStart + 3}) {
+    EXPECT_EQ(list_runs(0).size(), 1);
+    get_store(0).expire_epochs_before(end);
+    run_for(kSecondUs);
+  }
+  EXPECT_TRUE(disks[0].list_directory(kRunDirectory).empty());
+  EXPECT_EQ(get_metric(0, "replica_run_bytes"), 0);
+}
+
+TEST_F(CompactionTest, TheSizeLimitCountsRunsAndDeletesOnlyTheOldest) {
+  save_period(kPeriodStart + kPeriodEpochCount, 2000);
+  save_period(kPeriodStart + 2 * kPeriodEpochCount, 2000);
+  for (const Epoch index : {0, 1, 2})
+    ASSERT_TRUE(compact_period(kPeriodStart + index * kPeriodEpochCount));
+  maintenance.retention_bytes = list_runs(0).back().page_count * kRunPageSize * 3 / 2;
+  for (const uint16_t index : {0, 1, 2}) start_replica(index);
+  run_for(3 * kSecondUs);
+  EXPECT_EQ(get_store(0).get_first_retained_epoch(), kPeriodStart + 2 * kPeriodEpochCount);
+  EXPECT_EQ(list_runs(0).size(), 1);
+  EXPECT_LT(get_store(0).get_used_bytes(), maintenance.retention_bytes);
+}
+
+TEST_F(CompactionTest, SegmentsThatAPowerLossBringsBackAreReplacedAgain) {
+  MemoryDisk before = disks[0];
+  ASSERT_TRUE(compact_period());
+  stop_replica(0);
+  const std::string path = get_segment_path(kPeriodStart, 0);
+  disks[0].write_at(path, 0, before.map_file(path).view());
+  start_replica(0);
+  EXPECT_TRUE(has_all_records(0));
+  EXPECT_TRUE(run_until([&] { return disks[0].get_used_bytes(path) == 0; }));
+  EXPECT_TRUE(has_all_records(0));
+}
+
+}  // namespace
+}  // namespace flowstitch::collector
