@@ -160,6 +160,7 @@ void PeerGroup::start_copies(ReplicaIndex peer) {
 }
 
 void PeerGroup::send_copy(ReplicaIndex peer, const ObjectRecord& record, uint32_t offset) {
+  if (is_stub(record.info.id, record.info.size)) return send_stub(peer, record.info.id);
   const bool is_whole = record.info.size <= kMaxObjectBytes;
   pb::Replication message;
   pb::ObjectCopy& copy =
@@ -172,6 +173,16 @@ void PeerGroup::send_copy(ReplicaIndex peer, const ObjectRecord& record, uint32_
   message.mutable_part()->set_total_size(record.info.size);
   message.mutable_part()->set_offset(offset);
   send_message(peer, std::move(message), record.content.substr(offset, kPartBytes));
+}
+
+void PeerGroup::send_stub(ReplicaIndex peer, const ObjectId& id) {
+  pb::Replication message;
+  pb::StubCopy& stub = *message.mutable_stub();
+  stub.set_id(encode_object_id(id));
+  stub.set_min_age_us(store_.get_min_age_us(id.epoch));
+  for (const RunName& name : store_.get_runs().list_runs(id.epoch, id.epoch))
+    stub.add_run_names(format_run_name(name));
+  send_message(peer, std::move(message));
 }
 
 void PeerGroup::handle_part(int64_t now_us, ReplicaIndex peer, const pb::ObjectPart& part,
@@ -194,12 +205,23 @@ void PeerGroup::handle_part(int64_t now_us, ReplicaIndex peer, const pb::ObjectP
 void PeerGroup::handle_copy(int64_t now_us, ReplicaIndex peer, const pb::ObjectCopy& copy,
                             const SharedBytes& content) {
   const ObjectId id = decode_object_id(copy.id());
-  for (FetchQueue& queue : queues_) queue.requested.erase(id);
-  queues_[peer].progress_us = now_us;
-  queues_[peer].has_timed_out = false;
+  end_request(now_us, peer, id);
   ++copy_count_;
   writer_.add_object(now_us, id, content, copy.checksum(), std::max<int64_t>(copy.min_age_us(), 0));
   send_fetch_requests(now_us);
+}
+
+void PeerGroup::handle_stub(int64_t now_us, ReplicaIndex peer, const pb::StubCopy& stub) {
+  const ObjectId id = decode_object_id(stub.id());
+  end_request(now_us, peer, id);
+  queues_[peer].scheduled[id] = now_us + retry_interval_us_;
+  send_fetch_requests(now_us);
+}
+
+void PeerGroup::end_request(int64_t now_us, ReplicaIndex peer, const ObjectId& id) {
+  for (FetchQueue& queue : queues_) queue.requested.erase(id);
+  queues_[peer].progress_us = now_us;
+  queues_[peer].has_timed_out = false;
 }
 
 bool PeerGroup::is_requested(ReplicaIndex peer, const ObjectId& id) const {

@@ -55,6 +55,8 @@ class PeerGroup {
                    const SharedBytes& content);
   void handle_part(int64_t now_us, ReplicaIndex peer, const pb::ObjectPart& part,
                    const SharedBytes& content);
+  // The request is repeated after the retry interval unless the stub has been written by then.
+  void handle_stub(int64_t now_us, ReplicaIndex peer, const pb::StubCopy& stub);
 
   uint64_t get_copy_count() const { return copy_count_; }
 
@@ -75,6 +77,8 @@ class PeerGroup {
 
   void start_copies(ReplicaIndex peer);
   void send_copy(ReplicaIndex peer, const ObjectRecord& record, uint32_t offset);
+  void send_stub(ReplicaIndex peer, const ObjectId& id);
+  void end_request(int64_t now_us, ReplicaIndex peer, const ObjectId& id);
   size_t get_queued_bytes(ReplicaIndex peer) const;
   // True if a request to `peer` for `id` would be redundant.
   bool is_requested(ReplicaIndex peer, const ObjectId& id) const;

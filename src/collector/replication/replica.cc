@@ -77,7 +77,8 @@ void Replica::handle_tick(int64_t now_us) {
   const std::scoped_lock lock(health_mutex_);
   health_ = {
       .reachable_peer_count = peer_states_.count_reachable_peers(),
-      .is_caught_up = !handover_ && !catch_up_.has_pending_epoch(0, kLastEpoch),
+      .is_caught_up = !handover_ && !catch_up_.has_pending_epoch(0, kLastEpoch) &&
+                      store_.get_runs().list_damaged_pages().empty(),
       .used_bytes = store_.get_used_bytes(),
       .max_bytes = maintenance_.get_retention().get_max_bytes(),
       .write_error = writer_.get_error(),
@@ -247,6 +248,9 @@ void Replica::handle_replication(int64_t now_us, NodeId source, const Message& m
     handle_sync_reply(now_us, peer, header);
   } else if (header.has_copy()) {
     peers_.handle_copy(now_us, peer, header.copy(), message.payload);
+  } else if (header.has_stub()) {
+    peers_.handle_stub(now_us, peer, header.stub());
+    handle_stub_(header.stub());
   } else if (header.has_part()) {
     peers_.handle_part(now_us, peer, header.part(), message.payload);
   } else if (header.has_requested_ids()) {

@@ -55,6 +55,11 @@ class Replica final : public StateMachine {
   // serves timed epochs, because it cannot tell its own epochs from its copy of their predecessor.
   void confirm_shard() { is_shard_confirmed_ = true; }
 
+  // `handler` gets a peer's answers for the batches that a run has replaced, and has them written.
+  void set_stub_handler(std::function<void(const pb::StubCopy&)> handler) {
+    handle_stub_ = std::move(handler);
+  }
+
   // Thread-safe. As of the last tick.
   ReplicaHealth get_health() const;
 
@@ -142,6 +147,7 @@ class Replica final : public StateMachine {
   HandoverWitness witness_;
   std::optional<HandoverSender> handover_;
   std::function<void()> handle_handover_end_;
+  std::function<void(const pb::StubCopy&)> handle_stub_ = [](const pb::StubCopy&) {};
 
   bool has_peer_confirmation_ = false;  // A peer has known this process as the newest one.
   uint64_t handled_loss_count_ = 0;

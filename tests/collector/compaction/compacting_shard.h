@@ -5,6 +5,7 @@
 
 #include "collector/compaction/compactor.h"
 #include "collector/replication/replica.h"
+#include "common/flow/record.h"
 #include "tests/support/forwarding_disk.h"
 #include "tests/support/memory_disk.h"
 

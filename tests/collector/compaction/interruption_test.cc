@@ -12,7 +12,7 @@ class InterruptionTest : public testing::TestWithParam<std::tuple<Activity, Faul
   static void start_activity(CompactingShard& shard) {
     const Activity activity = std::get<Activity>(GetParam());
     shard.save_period(kPeriodStart);
-    if (activity != Activity::kCompaction) ASSERT_TRUE(shard.compact_period());
+    ASSERT_TRUE(activity == Activity::kCompaction || shard.compact_period());
     if (activity == Activity::kRefill) return shard.wipe_replica(0);
     if (activity == Activity::kRecompaction)
       shard.save_objects({make_flow_batch(kPeriodStart + 1, 2)});
