@@ -8,6 +8,7 @@ import argparse
 import collections
 import csv
 import json
+import shutil
 import subprocess
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
@@ -64,6 +65,7 @@ def run_scenario(arguments: argparse.Namespace, ingress: str, egress: str, name:
     options = [f"--output={directory}", f"--check-sample={arguments.check_sample}"]
     with (arguments.output / f"{name}.log").open("w") as log:
         subprocess.run([arguments.program, "testbed", scenario, *options], stdout=log, stderr=log)
+    shutil.rmtree(directory / "nodes")  # A flood fills every table on its paths.
     summary: Json = json.loads((directory / "summary.json").read_text())
     return summary
 

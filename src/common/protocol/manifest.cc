@@ -160,11 +160,30 @@ void validate_manifest(const Timing& timing, const ObjectId& id, const pb::Manif
   check_condition(has_valid_share(manifest) && have_valid_shares(terms) &&
                       have_valid_shares(manifest.flood_prefixes()),
                   "a retained_share outside [0, 1]");
+  check_condition(
+      std::ranges::all_of(manifest.flood_prefixes(),
+                          [](const auto& flood) { return decode_flood_prefix(flood).has_value(); }),
+      "a flood prefix with an invalid address or length");
   check_condition(explains_refusals(manifest), "refused packets, but no retained_share below 1");
   check_condition(
       std::ranges::all_of(manifest.batches(),
                           [](const auto& batch) { return batch.shard() <= UINT16_MAX; }),
       "a batch with a shard above 65535");
+}
+
+void encode_flood_prefix(const FloodPrefix& prefix, pb::FloodPrefix& message) {
+  message.set_address(prefix.address.data(), prefix.ip_version == 4 ? 4 : sizeof(IpAddress));
+  message.set_length(prefix.length);
+  message.set_is_source(prefix.is_source);
+}
+
+std::optional<FloodPrefix> decode_flood_prefix(const pb::FloodPrefix& message) {
+  const size_t size = message.address().size();
+  if ((size != 4 && size != sizeof(IpAddress)) || message.length() > 8 * size) return std::nullopt;
+  FlowKey key{.ip_version = static_cast<uint8_t>(size == 4 ? 4 : 6)};
+  std::ranges::copy(message.address(), key.src_addr.begin());
+  key.dst_addr = key.src_addr;
+  return make_flood_prefix(key, message.is_source(), static_cast<int>(message.length()));
 }
 
 std::vector<Claim> decode_claims(const pb::Manifest& manifest) {

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/base/time.h"
+#include "common/flow/flood_prefix.h"
 #include "common/protocol/claim.h"
 #include "common/protocol/manifest.pb.h"
 #include "common/protocol/object.h"
@@ -30,6 +31,11 @@ std::optional<pb::Manifest> try_decode_manifest_header(std::string_view content)
 // Throws InputError if a time lies outside the epoch of `id`, or if the fields contradict each
 // other. Such a manifest proves no coverage.
 void validate_manifest(const Timing& timing, const ObjectId& id, const pb::Manifest& manifest);
+
+// Sets only the address, the length and the side.
+void encode_flood_prefix(const FloodPrefix& prefix, pb::FloodPrefix& message);
+// Returns nothing if the address or the length is invalid.
+std::optional<FloodPrefix> decode_flood_prefix(const pb::FloodPrefix& message);
 
 // As decode_claim_table, with retained shares that also hold for the flows of flood prefixes.
 std::vector<Claim> decode_claims(const pb::Manifest& manifest);

@@ -57,7 +57,7 @@ EpochState load_epoch(const Timing& timing, const EpochFiles& files) {
   end_claims_at(status.processed_us, *manifest.mutable_claims());
   end_periods_at(status.processed_us, *manifest.mutable_versions());
   end_periods_at(status.processed_us, *manifest.mutable_drops());
-  write_overflow(status, manifest);
+  write_overflow(*state.records, manifest);
   recover_measurement(timing, state);
   return state;
 }

@@ -5,11 +5,19 @@
 
 #include "common/batch/flow_fingerprint.h"
 #include "common/protocol/format_versions.h"
+#include "common/protocol/manifest.h"
 
 namespace flowstitch::router {
 namespace {
 
 constexpr size_t kMaxDropCount = 256;  // Further drops widen the last one.
+
+void write_refusals(uint64_t priority_threshold, const Refusals& refusals, auto& message) {
+  message.set_retained_share(static_cast<double>(priority_threshold) / kHashSpaceSize);
+  message.set_refused_flow_count(std::llround(refusals.flow_count));
+  message.set_refused_packet_count(refusals.packet_count);
+  message.set_refused_byte_count(refusals.byte_count);
+}
 
 }  // namespace
 
@@ -39,13 +47,19 @@ void write_link_readings(std::span<const LinkReading> links, pb::LinkReadings& r
   }
 }
 
-void write_overflow(const TableStatus& status, pb::Manifest& manifest) {
-  manifest.set_retained_share(static_cast<double>(status.priority_threshold) / kHashSpaceSize);
+void write_overflow(const RecordStore& records, pb::Manifest& manifest) {
+  const TableStatus& status = records.get_status();
+  write_refusals(status.priority_threshold, status.refusals, manifest);
   for (pb::ClaimTerms& terms : *manifest.mutable_claims()->mutable_terms())
     terms.set_retained_share(std::min(terms.retained_share(), manifest.retained_share()));
-  manifest.set_refused_flow_count(std::llround(status.refusals.flow_count));
-  manifest.set_refused_packet_count(status.refusals.packet_count);
-  manifest.set_refused_byte_count(status.refusals.byte_count);
+  manifest.clear_flood_prefixes();
+  for (const FloodStatus& flood : records.get_floods()) {
+    if (flood.priority_threshold >= status.priority_threshold) continue;
+    pb::FloodPrefix& message = *manifest.add_flood_prefixes();
+    encode_flood_prefix(flood.flood.prefix, message);
+    write_refusals(flood.priority_threshold, flood.refusals, message);
+    manifest.set_retained_share(std::min(manifest.retained_share(), message.retained_share()));
+  }
 }
 
 void ManifestBuilder::add_drop(const CaptureDrop& drop) {
@@ -89,7 +103,7 @@ pb::Manifest ManifestBuilder::describe_epoch(Epoch epoch, const Sampler& sampler
   manifest.set_first_pending_epoch(0);
   claims.write_claims(timing_.get_start_us(epoch), timing_.get_end_us(epoch), manifest);
   write_drops(epoch, manifest);
-  write_overflow(sampler.get_table().get_status(), manifest);
+  write_overflow(sampler.get_table(), manifest);
   sampler.get_meter().write_settings(*manifest.mutable_measurement());
 
   int64_t clock_error_us = std::max(timing_.clock_error_us, earlier_.clock_error_us());

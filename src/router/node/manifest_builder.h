@@ -17,8 +17,9 @@ namespace flowstitch::router {
 void write_measurement(const TrafficMeter& meter, const RecordStore& records,
                        pb::EpochCheckpoint& checkpoint);
 void write_link_readings(std::span<const LinkReading> links, pb::LinkReadings& readings);
-// Sets the counts of refusals, and lowers the retained shares to that of the table.
-void write_overflow(const TableStatus& status, pb::Manifest& manifest);
+// Sets the counts of refusals and the flood prefixes that have been shed, and lowers the retained
+// shares of the claims to that of the table.
+void write_overflow(const RecordStore& records, pb::Manifest& manifest);
 
 // Collects the conditions under which a router recorded, and divides them among epochs.
 class ManifestBuilder {

@@ -165,6 +165,7 @@ void Recorder::record_packets(std::span<const Packet> packets) {
   const size_t margin =
       std::clamp<size_t>(table.get_capacity() / kFullTableMarginDivisor, 1, kReadPacketCount);
   while (!packets.empty()) {
+    while (!table.has_free_slots(margin) && sampler_.evict_flood_flows()) continue;
     if (!table.has_free_slots(margin)) revoke_optional_claims();
     if (!table.has_free_slots(margin)) evict_moved_ranges();
     size_t count = packets.size();

@@ -36,6 +36,10 @@ void collect_recorder_metrics(const Recorder& recorder, ClosedEpochTotals totals
   add_metric("record_budget", "Capacity of the flow table", sampler.get_table().get_capacity());
   add_metric("retained_share", "Share of owned flows kept in the open epoch",
              sampler.get_retained_share());
+  add_metric("flood_prefixes", "Flood prefixes in the open epoch",
+             sampler.get_table().get_floods().size());
+  add_metric("flood_flows_total", "Estimated flows of flood prefixes, owned or not",
+             sampler.get_flood_flow_count());
   add_metric("closed_epochs_total", "Epochs closed", totals.epoch_count);
   add_metric("exported_records_total", "Records of closed epochs", totals.record_count);
 
@@ -50,7 +54,10 @@ pb::RouterLoad measure_load(const Recorder& recorder) {
   const Sampler& sampler = recorder.get_sampler();
   pb::RouterLoad load;
   load.set_time_us(recorder.get_processed_us());
-  load.set_record_count(sampler.get_record_count() - sampler.get_optional_record_count());
+  const uint32_t record_count = sampler.get_record_count() - sampler.get_optional_record_count();
+  load.set_flood_record_count(std::min(sampler.count_flood_records(), record_count));
+  load.set_record_count(record_count - load.flood_record_count());
+  load.set_flood_flow_count(std::llround(sampler.get_flood_flow_count()));
   load.set_record_budget(sampler.get_table().get_capacity());
   load.set_retained_share(sampler.get_retained_share());
   load.set_new_flow_weight(sampler.get_new_flow_weight());

@@ -28,7 +28,7 @@ void EvictionQueue::add_record(uint32_t priority, SlotIndex slot) {
   std::push_heap(added_.begin(), added_.end());
 }
 
-void EvictionQueue::refill_from(const FlowTable& table) {
+void EvictionQueue::refill_from(const FlowTable& table, const FloodShedder& floods) {
   if (!is_empty()) return;
   const uint64_t end_priority = min_priority_;
   while (added_.empty()) {
@@ -37,7 +37,8 @@ void EvictionQueue::refill_from(const FlowTable& table) {
     table.visit_slots([&](SlotIndex slot) {
       const uint32_t priority = table.get_hash(slot).priority;
       // One branch tests both bounds.
-      if (priority - min_priority < end_priority - min_priority) added_.push_back({priority, slot});
+      if (priority - min_priority < end_priority - min_priority && !floods.is_in_reserve(slot))
+        added_.push_back({priority, slot});
     });
   }
   sort_candidates(end_priority);

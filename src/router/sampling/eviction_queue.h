@@ -3,7 +3,7 @@
 #include <cstdint>
 #include <vector>
 
-#include "router/sampling/flow_table.h"
+#include "router/sampling/flood_shedder.h"
 
 namespace flowstitch::router {
 
@@ -25,8 +25,9 @@ class EvictionQueue {
   void restart_below(uint64_t threshold);
   // Must be called for each new record below the threshold.
   void add_record(uint32_t priority, SlotIndex slot);
-  // Refills an empty queue. `table` must have a record below the threshold that was not yet popped.
-  void refill_from(const FlowTable& table);
+  // Refills an empty queue. `table` must have a record below the threshold that was not yet popped,
+  // and is not in the reserve of `floods`.
+  void refill_from(const FlowTable& table, const FloodShedder& floods);
 
   bool is_empty() const { return sorted_.empty() && added_.empty(); }
   // Both need a queue that is not empty.

@@ -6,8 +6,8 @@ void LargeFlowReserve::measure_flows(const FlowTable& table) {
   constexpr uint64_t kFullPacketBytes = 1500;
   uint64_t total_bytes = 0;
   table.visit_slots([&](SlotIndex slot) { total_bytes += table.sum_parts(slot).bytes; });
-  min_bytes_ = std::max(total_bytes / std::max(table.get_record_count(), 1U), kFullPacketBytes);
-  capacity_ = static_cast<size_t>(share_ * table.get_record_count());
+  const uint32_t record_count = table.get_record_count();
+  enable(record_count, std::max(total_bytes / std::max(record_count, 1U), kFullPacketBytes));
 }
 
 void LargeFlowReserve::add_to_hash_count(FlowHash hash, int difference) {

@@ -12,13 +12,22 @@ namespace flowstitch::router {
 // Chooses the records that stay in a full table for their size, although their priority is shed.
 class LargeFlowReserve {
  public:
+  // How refused packets are chosen for a record.
+  struct Sampling {
+    uint64_t min_interval;  // In bytes. It bounds the records that are replaced per packet.
+    uint32_t max_discounted_length;  // A packet up to this length counts as 1/32 of it.
+  };
+
   // The reserve takes at most `share` of a full table.
-  LargeFlowReserve(uint32_t record_budget, double share)
-      : share_(share), hash_counts_(std::bit_ceil(record_budget)), has_count_(hash_counts_.size()) {
+  LargeFlowReserve(uint32_t record_budget, double share, Sampling sampling = {8192, 0})
+      : share_(share),
+        sampling_(sampling),
+        hash_counts_(std::bit_ceil(record_budget)),
+        has_count_(hash_counts_.size()) {
     entries_.reserve(static_cast<size_t>(share * record_budget));
   }
 
-  // False until measure_flows.
+  // False until measure_flows or enable.
   bool is_enabled() const { return capacity_ > 0; }
   size_t get_record_count() const { return entries_.size(); }
   bool is_full() const { return entries_.size() == capacity_; }
@@ -28,9 +37,17 @@ class LargeFlowReserve {
   // Derives the capacity and the least size of a large flow from `table`, at the first overflow of
   // an epoch.
   void measure_flows(const FlowTable& table);
+  void enable(uint32_t table_record_count, uint64_t min_bytes) {
+    min_bytes_ = min_bytes;
+    capacity_ = static_cast<size_t>(share_ * table_record_count);
+  }
+  // To the present number of records, which must not be 0.
+  void shrink_capacity() { capacity_ = entries_.size(); }
 
-  // In bytes. The lower limit keeps a flood from replacing a record for most of its packets.
-  uint64_t get_sampling_interval() const { return std::max(get_min_bytes(), kMinSamplingInterval); }
+  // In bytes.
+  uint64_t get_sampling_interval() const {
+    return std::max(get_min_bytes(), sampling_.min_interval);
+  }
   // Returns true once for each sampling interval of refused bytes. The flow of that packet is then
   // likely to be large, even though it has no record yet.
   bool sample_refused_bytes(uint32_t byte_count) {
@@ -41,6 +58,7 @@ class LargeFlowReserve {
   // Does the same if that would return false. Otherwise it does nothing, and returns false.
   bool try_skip_bytes(uint32_t byte_count) {
     if (!is_enabled()) return true;
+    if (byte_count <= sampling_.max_discounted_length) byte_count = byte_count / 32 + 1;
     if (unsampled_bytes_ + byte_count > get_sampling_interval()) return false;
     unsampled_bytes_ += byte_count;
     return true;
@@ -48,6 +66,9 @@ class LargeFlowReserve {
 
   // The size that a record must exceed to enter.
   uint64_t get_min_bytes() const { return is_full() ? entries_.front().bytes : min_bytes_; }
+  bool accepts_record(const FlowTable& table, SlotIndex slot) const {
+    return is_enabled() && table.sum_parts(slot).bytes > get_min_bytes();
+  }
 
   // The reserve must not be full. `missed_bytes` estimates what the flow sent before its record.
   void add_record(const FlowTable& table, SlotIndex slot, uint64_t missed_bytes);
@@ -62,8 +83,6 @@ class LargeFlowReserve {
   }
 
  private:
-  static constexpr uint64_t kMinSamplingInterval = 8192;
-
   struct Entry {
     uint64_t bytes;  // Includes `missed_bytes`. The record may have grown since.
     uint64_t missed_bytes;
@@ -76,6 +95,7 @@ class LargeFlowReserve {
   void add_to_hash_count(FlowHash hash, int difference);
 
   double share_;
+  Sampling sampling_;
   ZeroedArray<uint8_t> hash_counts_;  // Of the entries. A count that reaches 255 stays there.
   std::vector<bool> has_count_;       // The same indexes, in less of the cache.
   size_t capacity_ = 0;

@@ -10,7 +10,8 @@
 namespace flowstitch::router {
 namespace {
 
-constexpr uint64_t kTableFormat = 0x0000'0001'4254'5346;  // "FSTB" and version 1, little-endian.
+constexpr uint64_t kTableFormat = 0x0000'0002'4254'5346;  // "FSTB" and version 2, little-endian.
+constexpr uint64_t kTableFormatWithoutFloods = kTableFormat - (uint64_t{1} << 32);
 
 uint32_t validate_capacity(uint32_t capacity) {
   if (capacity == 0 || capacity > RecordStore::kMaxCapacity) {
@@ -32,13 +33,14 @@ size_t RecordStore::compute_node_count(uint32_t pool_capacity) {
   return pool_capacity == 0 ? 0 : size_t{pool_capacity} + kMaxPartCount;
 }
 
-size_t RecordStore::compute_size(uint32_t capacity, uint32_t pool_capacity) {
-  return sizeof(Header) + capacity * (sizeof(Slot) + sizeof(SlotDetails)) +
+size_t RecordStore::compute_size(uint32_t capacity, uint32_t pool_capacity, size_t flood_capacity) {
+  return sizeof(Header) + flood_capacity * sizeof(FloodStatus) +
+         capacity * (sizeof(Slot) + sizeof(SlotDetails)) +
          compute_node_count(pool_capacity) * sizeof(Node);
 }
 
 RecordStore::RecordStore(uint32_t capacity, uint32_t pool_capacity, const std::string& path)
-    : memory_(compute_size(validate_capacity(capacity), pool_capacity), path),
+    : memory_(compute_size(validate_capacity(capacity), pool_capacity, kMaxFloodCount), path),
       header_(reinterpret_cast<Header*>(memory_.data())) {
   CHECK_INVARIANT(compute_node_count(pool_capacity) <= size_t{1} << 24,
                   "a pool of {} parts exceeds a PartLink", pool_capacity);
@@ -50,6 +52,7 @@ RecordStore::RecordStore(uint32_t capacity, uint32_t pool_capacity, const std::s
 RecordStore::RecordStore(const std::string& path, size_t context_count)
     : memory_(path), header_(reinterpret_cast<Header*>(memory_.data())) {
   memory_.allocate_at(header_);
+  if (header_->format == kTableFormatWithoutFloods) header_->flood_count = 0;
   validate_header();
   locate_arrays();
   used_slot_count_ = header_->used_slot_count;
@@ -63,20 +66,33 @@ RecordStore::RecordStore(const std::string& path, size_t context_count)
   rebuild_free_lists(context_count);
 }
 
+size_t RecordStore::get_flood_capacity() const {
+  return header_->format == kTableFormat ? kMaxFloodCount : 0;
+}
+
+bool RecordStore::try_add_flood(const Flood& flood) {
+  if (header_->flood_count == get_flood_capacity()) return false;
+  get_flood_array()[header_->flood_count] = {flood};
+  order_stores();
+  store_in_order(header_->flood_count, header_->flood_count + 1);
+  return true;
+}
+
 void RecordStore::locate_arrays() {
   capacity_ = header_->capacity;
-  slots_ = reinterpret_cast<Slot*>(header_ + 1);
+  slots_ = reinterpret_cast<Slot*>(get_flood_array() + get_flood_capacity());
   nodes_ = reinterpret_cast<Node*>(slots_ + capacity_);
   details_ = reinterpret_cast<SlotDetails*>(nodes_ + compute_node_count(header_->pool_capacity));
 }
 
 void RecordStore::validate_header() const {
   const Header& header = *header_;
-  if (header.format != kTableFormat) {
+  if (header.format != kTableFormat && header.format != kTableFormatWithoutFloods) {
     throw Error("the table has the format {:#x}, expected {:#x}", header.format, kTableFormat);
   }
-  if (compute_size(validate_capacity(header.capacity), header.pool_capacity) > memory_.size() ||
-      header.used_slot_count > header.capacity ||
+  if (compute_size(validate_capacity(header.capacity), header.pool_capacity, get_flood_capacity()) >
+          memory_.size() ||
+      header.flood_count > get_flood_capacity() || header.used_slot_count > header.capacity ||
       header.last_used_node >= std::max<size_t>(compute_node_count(header.pool_capacity), 1)) {
     throw Error("the table's header does not match its size of {} bytes", memory_.size());
   }

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <cstdint>
 #include <cstring>
+#include <span>
 #include <string>
 
 #include "common/flow/flow_hash.h"
+#include "router/floods/flood.h"
 #include "router/memory/table_memory.h"
 #include "router/sampling/part.h"
 
@@ -20,7 +22,22 @@ struct Refusals {
   double flow_count = 0;  // An estimate; the other counts are exact.
   uint64_t packet_count = 0;
   uint64_t byte_count = 0;
+
+  Refusals& operator+=(const Refusals& other) {
+    flow_count += other.flow_count;
+    packet_count += other.packet_count;
+    byte_count += other.byte_count;
+    return *this;
+  }
 };
+
+// The same as TableStatus for the flows of one flood prefix.
+struct FloodStatus {
+  Flood flood;
+  uint64_t priority_threshold = kHashSpaceSize;
+  Refusals refusals;  // Part of the table's.
+};
+static_assert(sizeof(FloodStatus) == 64);
 
 // The values that change too often for a checkpoint file, and are kept beside the records.
 struct TableStatus {
@@ -51,6 +68,12 @@ class RecordStore {
   bool is_pool_full() const { return pooled_part_count_ >= header_->pool_capacity; }
   TableStatus& get_status() { return header_->status; }
   const TableStatus& get_status() const { return header_->status; }
+  std::span<FloodStatus> get_floods() { return {get_flood_array(), header_->flood_count}; }
+  std::span<const FloodStatus> get_floods() const {
+    return {get_flood_array(), header_->flood_count};
+  }
+  // Returns false if there is no room, as in a table of format 1.
+  bool try_add_flood(const Flood& flood);
 
   // None of these three touches a slot, which is four fifths of a record's memory.
   bool has_record(SlotIndex slot) const { return details_[slot].link.part_count != 0; }
@@ -76,6 +99,7 @@ class RecordStore {
   FlowKey get_key(SlotIndex slot) const;
   FlowHash get_hash(SlotIndex slot) const { return details_[slot].hash; }
   ContextIndex get_context(SlotIndex slot) const { return slots_[slot].key.padding; }
+  bool is_standby(SlotIndex slot) const { return details_[slot].version == 0; }
   Counters sum_parts(SlotIndex slot) const;
   // Leaves the context of `record` unchanged.
   void read_record(SlotIndex slot, int64_t epoch_start_us, FlowRecord& record) const;
@@ -163,10 +187,13 @@ class RecordStore {
     uint32_t last_used_node = kNoNode;
     UndoEntry undo;
     TableStatus status;
+    uint32_t flood_count = 0;  // Padding in format 1.
   };
 
   static size_t compute_node_count(uint32_t pool_capacity);
-  static size_t compute_size(uint32_t capacity, uint32_t pool_capacity);
+  static size_t compute_size(uint32_t capacity, uint32_t pool_capacity, size_t flood_capacity);
+  FloodStatus* get_flood_array() const { return reinterpret_cast<FloodStatus*>(header_ + 1); }
+  size_t get_flood_capacity() const;
   void locate_arrays();
   void add_free_slot(SlotIndex slot);
   NodeIndex allocate_node(const PackedPart& part, NodeIndex next);

@@ -37,6 +37,8 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
       table_(create_record_store(options.record_budget)),
       shedder_(options.record_budget, options.large_flow_share,
                get_sketch_register_count(options.record_budget)),
+      flood_detector_(options.measurement.timing.epoch_us, options.record_budget,
+                      options.max_context_count),
       splitter_(options.measurement.timing),
       max_early_offset_us_(4 * options.measurement.timing.get_guard_us()) {}
 
@@ -49,6 +51,7 @@ RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
     shedder_ = Shedder(budget, large_flow_share_, get_sketch_register_count(budget));
   }
   shedder_.start_epoch(table_);
+  start_flood_epoch();
   splitter_.start_epoch(start_us, table_);
   std::swap(recent_flows_, epoch_flows_);
   epoch_flows_.clear();
@@ -95,8 +98,9 @@ std::vector<EvictableRecord> Sampler::list_evictable_records(const RangesByHops&
   table_.visit_slots([&](SlotIndex slot) {
     const FlowHash hash = table_.get_hash(slot);
     const ContextIndex context = table_.get_context(slot);
-    const bool is_in_reserve = hash.priority >= table_.get_status().priority_threshold;
-    if (is_in_reserve || !selection.contains_position(context, hash.position)) return;
+    if (shedder_.is_in_reserve(table_, slot) ||
+        !selection.contains_position(context, hash.position))
+      return;
     const Counters total = table_.sum_parts(slot);
     if (total.bytes > large_flow_bytes || epoch_start_us_ + total.first_us < min_first_us) return;
     const EffectiveClaim* claim = find_claim(context, hash.position);
@@ -143,6 +147,7 @@ void Sampler::process_packets(std::span<const Packet> packets) {
     meter_.add_packets({batch_.parsed.data(), batch_.size}, batch_.hashes.data(),
                        packet_contexts_.data());
     classify_packets();
+    if (flood_detector_.has_prefixes()) count_flood_packets();
     remove_unowned_packets();
     if (shedder_.is_shedding()) remove_shed_packets();
     predict_slots();
@@ -151,6 +156,7 @@ void Sampler::process_packets(std::span<const Packet> packets) {
     record_selected_packets(get_upcoming_quarter(3));
     record_deferred_packets();
     if (next_hasher_) record_next_key_packets();
+    if (batch_.size > 0) detect_floods();
   }
   table_.get_status().refusals = shedder_.get_refusals();
 }
@@ -255,7 +261,8 @@ void Sampler::remove_shed_packets() {
   size_t kept_count = 0;
   size_t shed_count = 0;
   for (const uint16_t index : selected_.get_indexes()) {
-    const bool may_have_record = shedder_.may_have_record(batch_.hashes[index]);
+    const bool may_have_record =
+        shedder_.may_have_record(batch_.parsed[index].key, batch_.hashes[index]);
     selected_.indexes[kept_count] = deferred_.indexes[shed_count] = index;
     kept_count += may_have_record;
     shed_count += !may_have_record;
@@ -265,7 +272,8 @@ void Sampler::remove_shed_packets() {
     shedder_.prefetch_refusal(batch_.hashes[index]);
   for (const uint16_t index : deferred_.get_indexes()) {
     const FlowHash hash = batch_.hashes[index];
-    if (shedder_.may_have_record(hash)) {  // An earlier packet of this batch was admitted.
+    if (shedder_.may_have_record(batch_.parsed[index].key,
+                                 hash)) {  // An earlier packet of this batch was admitted.
       selected_.indexes[kept_count++] = index;
     } else if (!shedder_.try_refuse_packet(batch_.parsed[index], hash)) {
       admit_owned_flow(get_counted_packet(index), packet_contexts_[index], hash);
@@ -289,6 +297,7 @@ void Sampler::count_new_flows() {
     const double new_flow_count = recent_flows_.add_item(item);
     traffic_[context].new_flow_count += new_flow_count;
     new_flow_counts_[index] = static_cast<float>(new_flow_count);
+    if (flood_detector_.count_new_flows(new_flow_count)) sample_new_flow(index);
   }
 }
 
@@ -386,7 +395,7 @@ bool Sampler::admit_flow(const CountedPacket& packet, ContextIndex context, Flow
   const SlotIndex slot =
       is_offered ? shedder_.admit_flow(table_, packet.parsed, context, hash, version) : kNoSlot;
   if (slot == kNoSlot) {
-    shedder_.count_refusal(hash, 1, packet.parsed.ip_length);
+    shedder_.count_refused_packet(packet.parsed, hash);
     return false;
   }
   const bool may_overlap_previous_epoch =

@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "router/floods/flood_detector.h"
 #include "router/measurement/traffic_meter.h"
 #include "router/sampling/claim_ledger.h"
 #include "router/sampling/context_table.h"
@@ -31,7 +32,7 @@ RecordStore create_record_store(uint32_t record_budget, const std::string& path 
 
 // The traffic of one context, owned or not. The estimates accumulate over all epochs. A flow counts
 // only on the first context that carries it in an epoch, so a route change does not look like a
-// surge.
+// surge. The flows of flood prefixes are left out, and the estimates fall when one is found.
 struct ContextTraffic {
   double flow_count;      // Counts a flow once in each epoch in which it has a packet.
   double new_flow_count;  // The same, unless it had a packet in the preceding epoch too.
@@ -67,6 +68,7 @@ class Sampler {
   void set_hash_key(const HashKey& hash_key) {
     hasher_ = FlowHasher(hash_key);
     meter_.clear_sample();
+    flood_detector_.set_hash_seed(hasher_.hash_key({}).get_bits());
     if (top_counter_ != nullptr) top_counter_->suspend_flow_counts();
   }
   // From `start_us` to the end of the open epoch, also records the flows that are owned under
@@ -82,6 +84,8 @@ class Sampler {
   void erase_optional_records();
   // They count as refused.
   void evict_records(std::span<const SlotIndex> slots) { shedder_.evict_records(table_, slots); }
+  // Lowers the retained share of a flood prefix. Returns false if none exceeds its usual share.
+  bool evict_flood_flows() { return shedder_.evict_flood_flows(table_); }
   // The records in `ranges` whose first packet is not before `min_first_us`, except the large ones.
   std::vector<EvictableRecord> list_evictable_records(const RangesByHops& ranges,
                                                       int64_t min_first_us);
@@ -120,11 +124,15 @@ class Sampler {
 
   uint32_t get_record_count() const { return table_.get_record_count(); }
   uint32_t get_optional_record_count() const { return optional_record_count_; }
+  // Those beyond the usual shares of the flood prefixes.
+  uint32_t count_flood_records() const { return shedder_.count_evictable_flood_records(); }
+  // Of the flows outside the flood prefixes.
   double get_retained_share() const { return shedder_.get_retained_share(); }
   const Refusals& get_refusals() const { return shedder_.get_refusals(); }
   double get_new_flow_weight() const { return recent_flows_.get_next_increase(); }
   // The following counts are totals since construction.
   const ParseStatusCounts& get_parse_counts() const { return batch_.status_counts; }
+  double get_flood_flow_count() const { return flood_detector_.get_flood_flow_count(); }
   uint64_t get_late_packet_count() const { return late_packet_count_; }
   uint64_t get_uncounted_packet_count() const { return splitter_.get_uncounted_packet_count(); }
   // Packets on contexts beyond max_context_count.
@@ -156,6 +164,11 @@ class Sampler {
   void predict_slots();
   void count_new_flows();
   void count_entering_packets();
+  void start_flood_epoch();
+  // Removes the packets of floods from `new_flows_`.
+  void count_flood_packets();
+  void sample_new_flow(size_t index);
+  void detect_floods();
   // Counts the packets that continue the newest part of a record, and defers the others.
   void record_selected_packets(std::span<const Packet> upcoming_packets);
   void record_deferred_packets();
@@ -191,6 +204,7 @@ class Sampler {
   uint32_t optional_record_count_ = 0;
   FlowTable table_;
   Shedder shedder_;
+  FloodDetector flood_detector_;
   PartSplitter splitter_;
   int64_t
       max_early_offset_us_;  // A later first packet is rarely close enough to the previous epoch.

@@ -4,22 +4,40 @@ namespace flowstitch::router {
 
 Shedder::Shedder(uint32_t record_budget, double large_flow_share, size_t sketch_register_count)
     : reserve_(record_budget, large_flow_share),
+      floods_(record_budget, large_flow_share),
       candidates_(record_budget),
       refused_flows_(sketch_register_count) {}
 
 SlotIndex Shedder::admit_flow(FlowTable& table, const ParsedPacket& packet, ContextIndex context,
                               FlowHash hash, uint32_t version) {
-  if (is_shed(hash)) return admit_large_flow(table, packet.key, context, hash, version);
-  while (table.is_full() && !is_shed(hash)) lower_threshold(table, hash.priority);
-  if (is_shed(hash)) return kNoSlot;
+  const FloodStatus* flood = floods_.find_flood(packet.key);
+  if (is_shed(hash, flood))
+    return admit_large_flow(table, packet.key, context, hash, version, flood);
+  while (table.is_full() && !is_shed(hash, flood)) lower_any_threshold(table, hash.priority);
+  if (is_shed(hash, flood)) return kNoSlot;
   const SlotIndex slot = table.insert_record(packet.key, context, hash, version);
   candidates_.add_record(hash.priority, slot);
+  if (flood != nullptr) floods_.add_record(slot, *flood);
   return slot;
+}
+
+void Shedder::add_flood(FlowTable& table, const Flood& flood) {
+  floods_.add_flood(table, flood, threshold_, make_evictor(table));
+}
+
+bool Shedder::evict_flood_flows(FlowTable& table) {
+  if (!floods_.has_floods() || !floods_.evict_flows(table, threshold_, make_evictor(table)))
+    return false;
+  table.get_status().refusals = refusals_;
+  candidates_.restart_below(threshold_);
+  return true;
 }
 
 void Shedder::erase_records(FlowTable& table, const std::function<bool(SlotIndex)>& matches) {
   table.visit_slots([&](SlotIndex slot) {
-    if (!is_shed(table.get_hash(slot)) && matches(slot)) table.erase_record(slot);
+    if (is_in_reserve(table, slot) || !matches(slot)) return;
+    floods_.forget_record(slot);
+    table.erase_record(slot);
   });
   candidates_.restart_below(threshold_);
 }
@@ -36,13 +54,18 @@ uint64_t Shedder::measure_large_flow_bytes(const FlowTable& table) {
 }
 
 SlotIndex Shedder::admit_large_flow(FlowTable& table, const FlowKey& key, ContextIndex context,
-                                    FlowHash hash, uint32_t version) {
-  const uint64_t missed_bytes = reserve_.get_sampling_interval();
-  while (table.is_full() && !reserve_.is_full() && threshold_ > 0) lower_threshold(table, 0);
-  if (reserve_.is_full()) evict_record(table, reserve_.remove_smallest_record(table));
+                                    FlowHash hash, uint32_t version, const FloodStatus* flood) {
+  LargeFlowReserve& reserve = get_reserve(flood);
+  const uint64_t missed_bytes = reserve.get_sampling_interval();
+  while (table.is_full() && !reserve.is_full() && threshold_ > 0) lower_any_threshold(table, 0);
+  if (reserve.is_full()) evict_record(table, reserve.remove_smallest_record(table));
   if (table.is_full()) return kNoSlot;
   const SlotIndex slot = table.insert_record(key, context, hash, version);
-  reserve_.add_record(table, slot, missed_bytes);
+  if (flood != nullptr) {
+    floods_.add_large_record(table, slot, *flood, missed_bytes);
+  } else {
+    reserve.add_record(table, slot, missed_bytes);
+  }
   return slot;
 }
 
@@ -63,9 +86,10 @@ void Shedder::set_threshold(FlowTable& table, uint64_t threshold) {
 }
 
 void Shedder::lower_threshold(FlowTable& table, uint32_t offered_priority) {
-  if (table.get_record_count() == reserve_.get_record_count()) return set_threshold(table, 0);
+  const size_t large_count = reserve_.get_record_count() + floods_.get_reserve().get_record_count();
+  if (table.get_record_count() == large_count) return set_threshold(table, 0);
   if (threshold_ == kHashSpaceSize) reserve_.measure_flows(table);
-  candidates_.refill_from(table);
+  candidates_.refill_from(table, floods_);
   set_threshold(table, std::max(candidates_.get_top_priority(), offered_priority));
   // The records of one flow on several contexts have the same priority.
   while (!candidates_.is_empty() && candidates_.get_top_priority() >= threshold_) {
@@ -75,17 +99,17 @@ void Shedder::lower_threshold(FlowTable& table, uint32_t offered_priority) {
 }
 
 void Shedder::shed_record(FlowTable& table, SlotIndex slot) {
-  if (!reserve_.is_enabled() || table.sum_parts(slot).bytes <= reserve_.get_min_bytes()) {
-    evict_record(table, slot);
-    return;
-  }
+  if (!reserve_.accepts_record(table, slot)) return evict_record(table, slot);
+  floods_.forget_record(slot);
   if (reserve_.is_full()) evict_record(table, reserve_.remove_smallest_record(table));
   reserve_.add_record(table, slot, 0);
 }
 
 void Shedder::evict_record(FlowTable& table, SlotIndex slot) {
   const Counters total = table.sum_parts(slot);
-  count_refusal(table.get_hash(slot), total.packets, total.bytes);
+  FloodStatus* flood = floods_.has_floods() ? floods_.find_flood(table.get_key(slot)) : nullptr;
+  count_refusal(flood, table.get_hash(slot), total.packets, total.bytes);
+  floods_.forget_record(slot);
   table.erase_record(slot);
 }
 
@@ -95,6 +119,7 @@ void Shedder::start_epoch(FlowTable& table) {
   candidates_.restart_below(threshold_);
   reserve_.clear();
   refused_flows_.clear();
+  floods_.start_epoch(table, threshold_, make_evictor(table));
   if (threshold_ == kHashSpaceSize) return;
   reserve_.measure_flows(table);
   table.visit_slots([&](SlotIndex slot) {

@@ -4,37 +4,42 @@
 #include <functional>
 #include <span>
 
-#include "router/sampling/distinct_sketch.h"
 #include "router/sampling/eviction_queue.h"
+#include "router/sampling/flood_shedder.h"
 #include "router/sampling/flow_table.h"
 #include "router/sampling/large_flow_reserve.h"
+#include "router/sketch/distinct_sketch.h"
 
 namespace flowstitch::router {
 
 // Keeps a table within its budget by retaining the flows with the least shedding priorities. At
 // every moment the table holds all offered flows whose priority is below a threshold, each
-// with all of its packets, whatever their order of arrival.
+// with all of its packets, whatever their order of arrival. The flows of a flood prefix have a
+// lower threshold of their own, which falls first.
 class Shedder {
  public:
   Shedder(uint32_t record_budget, double large_flow_share, size_t sketch_register_count);
 
-  bool is_shedding() const { return threshold_ < kHashSpaceSize; }
+  bool is_shedding() const { return threshold_ < kHashSpaceSize || floods_.is_shedding(); }
   // False for most shed flows, which then need no lookup in the table.
-  bool may_have_record(FlowHash hash) const {
-    const bool may_be_reserved = reserve_.may_hold_flow(hash);
-    return !is_shed(hash) || may_be_reserved;
+  bool may_have_record(const FlowKey& key, FlowHash hash) const {
+    bool may_be_reserved = reserve_.may_hold_flow(hash);
+    const FloodStatus* flood = floods_.find_flood(key);
+    if (flood != nullptr) may_be_reserved |= floods_.get_reserve().may_hold_flow(hash);
+    return !is_shed(hash, flood) || may_be_reserved;
   }
 
   // Must be called once for each packet whose flow has no record. False for nearly all packets of
   // shed flows.
   bool offer_packet(const ParsedPacket& packet, FlowHash hash) {
-    return !is_shed(hash) || sample_large_flow(packet);
+    return !is_shed(hash, floods_.find_flood(packet.key)) || sample_large_flow(packet);
   }
   // Counts the refusal of a packet whose flow is shed and has no record. Returns false, and does
   // nothing, if the packet must go to offer_packet instead.
   bool try_refuse_packet(const ParsedPacket& packet, FlowHash hash) {
-    if (!reserve_.try_skip_bytes(packet.ip_length)) return false;
-    count_refusal(hash, 1, packet.ip_length);
+    FloodStatus* flood = floods_.find_flood(packet.key);
+    if (!get_reserve(flood).try_skip_bytes(packet.ip_length)) return false;
+    count_refusal(flood, hash, 1, packet.ip_length);
     return true;
   }
   // Follows a true result of offer_packet or sample_large_flow, and evicts records if the table is
@@ -42,28 +47,36 @@ class Shedder {
   SlotIndex admit_flow(FlowTable& table, const ParsedPacket& packet, ContextIndex context,
                        FlowHash hash, uint32_t version);
 
-  // Erases the records for which matches(SlotIndex) holds, except those of the large flow reserve.
+  // Applies until the epoch ends.
+  void add_flood(FlowTable& table, const Flood& flood);
+  // As FloodShedder::evict_flows.
+  bool evict_flood_flows(FlowTable& table);
+  uint32_t count_evictable_flood_records() const { return floods_.count_evictable_records(); }
+
+  bool is_in_reserve(const FlowTable& table, SlotIndex slot) const {
+    return is_shed(table.get_hash(slot)) || floods_.is_in_reserve(slot);
+  }
+  // Erases the records for which matches(SlotIndex) holds, except those of a large flow reserve.
   // They do not count as refused.
   void erase_records(FlowTable& table, const std::function<bool(SlotIndex)>& matches);
-  // The same for `slots`, which must not be in the reserve. They count as refused.
+  // The same for `slots`, which must not be in a reserve. They count as refused.
   void evict_records(FlowTable& table, std::span<const SlotIndex> slots);
   // The size that a flow must exceed to count as large. Without a reserve, no flow does.
   uint64_t measure_large_flow_bytes(const FlowTable& table);
   // Call once for a packet that would be refused. True if its flow is likely to be large.
   bool sample_large_flow(const ParsedPacket& packet) {
-    return reserve_.is_enabled() && reserve_.sample_refused_bytes(packet.ip_length);
+    return get_reserve(floods_.find_flood(packet.key)).sample_refused_bytes(packet.ip_length);
   }
 
   [[gnu::always_inline]] void prefetch_refusal(FlowHash hash) const {
-    if (is_shed(hash)) refused_flows_.prefetch_register(hash.mix_bits(0));
+    if (is_shed(hash) || floods_.is_shedding()) refused_flows_.prefetch_register(hash.mix_bits(0));
   }
-  void count_refusal(FlowHash hash, uint64_t packet_count, uint64_t byte_count) {
-    refusals_.flow_count += refused_flows_.add_item(hash.mix_bits(0));
-    refusals_.packet_count += packet_count;
-    refusals_.byte_count += byte_count;
+  void count_refused_packet(const ParsedPacket& packet, FlowHash hash) {
+    count_refusal(floods_.find_flood(packet.key), hash, 1, packet.ip_length);
   }
 
   const Refusals& get_refusals() const { return refusals_; }
+  // Of the flows outside the floods.
   double get_retained_share() const {
     return static_cast<double>(threshold_) / static_cast<double>(kHashSpaceSize);
   }
@@ -72,16 +85,37 @@ class Shedder {
   void start_epoch(FlowTable& table);
 
  private:
-  bool is_shed(FlowHash hash) const { return hash.priority >= threshold_; }
+  // In these functions, `flood` is that of the flow, or null.
+  bool is_shed(FlowHash hash, const FloodStatus* flood = nullptr) const {
+    return hash.priority >=
+           (flood == nullptr ? threshold_ : std::min(threshold_, flood->priority_threshold));
+  }
+  LargeFlowReserve& get_reserve(const FloodStatus* flood) {
+    return flood == nullptr ? reserve_ : floods_.get_reserve();
+  }
+  void count_refusal(FloodStatus* flood, FlowHash hash, uint64_t packet_count,
+                     uint64_t byte_count) {
+    const Refusals added{refused_flows_.add_item(hash.mix_bits(0)), packet_count, byte_count};
+    refusals_ += added;
+    if (flood != nullptr) flood->refusals += added;
+  }
+  FloodShedder::Evictor make_evictor(FlowTable& table) {
+    return [this, &table](SlotIndex slot) { evict_record(table, slot); };
+  }
   SlotIndex admit_large_flow(FlowTable& table, const FlowKey& key, ContextIndex context,
-                             FlowHash hash, uint32_t version);
+                             FlowHash hash, uint32_t version, const FloodStatus* flood);
   void shed_record(FlowTable& table, SlotIndex slot);
   void evict_record(FlowTable& table, SlotIndex slot);
   void set_threshold(FlowTable& table, uint64_t threshold);
+  // Evicts flood flows if it can, and otherwise lowers the threshold of all flows.
+  void lower_any_threshold(FlowTable& table, uint32_t offered_priority) {
+    if (!evict_flood_flows(table)) lower_threshold(table, offered_priority);
+  }
   void lower_threshold(FlowTable& table, uint32_t offered_priority);
   void prefetch_candidates(const FlowTable& table) const;
 
   LargeFlowReserve reserve_;
+  FloodShedder floods_;
   uint64_t threshold_ = kHashSpaceSize;
   EvictionQueue candidates_;
   Refusals refusals_;

@@ -72,10 +72,16 @@ TEST(ManifestTest, GivesTheEvictedRangesOfFormat1AShareOfZero) {
   EXPECT_EQ(decode_manifest(manifest.SerializeAsString()).versions_size(), 1);
 }
 
+pb::FloodPrefix& add_flood_prefix(pb::Manifest& manifest) {
+  pb::FloodPrefix& message = *manifest.add_flood_prefixes();
+  encode_flood_prefix({{192, 0, 2}, 24}, message);
+  return message;
+}
+
 TEST(ManifestTest, LowersEveryClaimToTheShareOfAFloodPrefix) {
   pb::Manifest manifest = make_rollout_manifest();
-  manifest.add_flood_prefixes()->set_retained_share(0.5);
-  manifest.add_flood_prefixes()->set_retained_share(0.25);
+  add_flood_prefix(manifest).set_retained_share(0.5);
+  add_flood_prefix(manifest).set_retained_share(0.25);
   manifest.set_refused_packet_count(1);
   const std::vector<Claim> claims = read_valid_claims(manifest);
   ASSERT_EQ(claims.size(), 4);
@@ -122,7 +128,9 @@ TEST(ManifestTest, RejectsEachDefect) {
       [](auto& manifest, auto&) { manifest.set_refused_packet_count(1); },
       [](auto& manifest, auto&) { manifest.mutable_versions(0)->set_end_us(101); },
       [](auto& manifest, auto&) { manifest.add_drops()->set_begin_us(1); },
-      [](auto& manifest, auto&) { manifest.add_flood_prefixes()->set_retained_share(2); },
+      [](auto& manifest, auto&) { add_flood_prefix(manifest).set_retained_share(2); },
+      [](auto& manifest, auto&) { add_flood_prefix(manifest).set_length(33); },
+      [](auto& manifest, auto&) { add_flood_prefix(manifest).set_address("12345"); },
       [](auto& manifest, auto&) { manifest.add_batches()->set_shard(65536); },
       [](auto&, auto& table) { table.mutable_terms(0)->set_begin_us(-1); },
       [](auto&, auto& table) { table.mutable_terms(0)->set_retained_share(NAN); },

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "common/base/error.h"
+#include "common/base/file.h"
 #include "common/base/log.h"
 #include "router/sampling/flow_table.h"
 #include "router/sampling/part_splitter.h"
@@ -87,14 +88,33 @@ TEST(RecordStoreTest, AKillDuringAnyChangeLosesAndRepeatsNoPacket) {
 TEST(RecordStoreTest, RefusesAFileWithAnotherFormatOrAnInvalidHeader) {
   const TemporaryDirectory directory;
   const std::string path = directory.get_path() + "/table";
-  for (const int offset : {0, 4, 11, 15, 19, 23}) {
+  for (const int offset : {0, 4, 11, 15, 19, 23, 99}) {
     std::filesystem::remove(path);
     const RecordStore original(10, 10, path);
-    std::fstream(path).seekp(offset).put('\x02');
+    std::fstream(path).seekp(offset).put('\x03');
     EXPECT_THROW(RecordStore(path, 1), Error) << offset;
   }
   std::filesystem::resize_file(path, 100);
   EXPECT_THROW(RecordStore(path, 1), Error);
+}
+
+TEST(RecordStoreTest, OpensFormat1WhichHasNoRoomForFloods) {
+  const TemporaryDirectory directory;
+  const std::string path = directory.get_path() + "/table";
+  {
+    FlowTable table(10, 10, path);
+    table.count_packet(table.insert_record(make_flow_key(1), 0, {}, 1), {.ip_length = 100}, 0);
+  }
+  constexpr size_t kHeaderSize = 128;
+  constexpr size_t kFloodsSize = 2048;
+  std::string content = read_file(path).erase(kHeaderSize, kFloodsSize).append(kFloodsSize, '\0');
+  content[4] = 1;
+  std::ofstream(path) << content;
+  RecordStore records(path, 1);
+  ASSERT_EQ(records.get_record_count(), 1);
+  EXPECT_EQ(records.get_key(0), make_flow_key(1));
+  EXPECT_EQ(records.sum_parts(0).bytes, 100);
+  EXPECT_FALSE(records.try_add_flood({}));
 }
 
 TEST(RecordStoreTest, CountsInPrivateMemoryIfTheFileCannotBeCreated) {

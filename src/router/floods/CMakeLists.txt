@@ -1,0 +1,1 @@
+add_module(MODULES common/flow router/capture router/memory router/sketch)

@@ -1,0 +1,54 @@
+#include "router/floods/flow_history.h"
+
+#include <algorithm>
+#include <cmath>
+
+namespace flowstitch::router {
+namespace {
+
+// A rate that doubles in each epoch still reaches 8 times its mean over this horizon.
+constexpr double kHorizonEpochs = 16;
+
+}  // namespace
+
+float FlowHistory::resample_weight(float weight) {
+  if (min_weight_ == 0) return weight;
+  unsampled_weight_ += weight;
+  const double sampled_weight = std::floor(unsampled_weight_ / min_weight_) * min_weight_;
+  unsampled_weight_ -= sampled_weight;
+  return static_cast<float>(sampled_weight);
+}
+
+void FlowHistory::add_flow(const SampledFlow& flow) {
+  last_weight_ = flow.weight;
+  const float weight = resample_weight(flow.weight);
+  if (weight == 0) return;
+  flows_.emplace_back(flow).weight = weight;
+  if (flows_.size() == kCapacity) halve_sample();
+}
+
+void FlowHistory::halve_sample() {
+  double total_weight = 0;
+  for (const SampledFlow& flow : flows_) total_weight += flow.weight;
+  min_weight_ = 2 * total_weight / kCapacity;
+  unsampled_weight_ = min_weight_ / 2;
+  for (SampledFlow& flow : flows_) flow.weight = resample_weight(flow.weight);
+  std::erase_if(flows_, [](const SampledFlow& flow) { return flow.weight == 0; });
+}
+
+void FlowHistory::add_duration(double duration, std::span<const Flood> floods) {
+  if (duration <= 0) return;
+  const double new_duration = std::min(duration_ + duration, kHorizonEpochs);
+  const double decay = new_duration / (duration_ + duration);
+  if (duration_ > 0 && (decay < 1 || !floods.empty())) {
+    for (SampledFlow& flow : flows_) {
+      const bool is_withheld = std::ranges::any_of(
+          floods, [&](const Flood& flood) { return flood.prefix.matches_flow(flow.key); });
+      flow.weight *= static_cast<float>(is_withheld ? new_duration / duration_ : decay);
+    }
+    min_weight_ *= decay;
+  }
+  duration_ = new_duration;
+}
+
+}  // namespace flowstitch::router

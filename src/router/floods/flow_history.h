@@ -1,0 +1,56 @@
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "router/floods/flood.h"
+
+namespace flowstitch::router {
+
+// A new flow that stands for `weight` of them.
+struct SampledFlow {
+  FlowKey key;
+  float weight = 0;
+  uint16_t context = 0;
+  bool is_owned = false;
+};
+
+// A router's usual traffic, as a weighted sample of the new flows of about the last 16 epochs. A
+// sample answers for a prefix of any length, which counters for chosen prefixes cannot. Durations
+// are in epochs, and rates are per epoch. Only the constructor allocates.
+class FlowHistory {
+ public:
+  FlowHistory() { flows_.reserve(kCapacity); }
+
+  void add_flow(const SampledFlow& flow);
+  // The flows of `floods` were withheld in that time, so their prefixes keep their rates.
+  void add_duration(double duration, std::span<const Flood> floods);
+
+  double get_duration() const { return duration_; }
+  // The rate that may lack a sampled flow.
+  double get_resolution() const { return (min_weight_ + last_weight_) / duration_; }
+  // The rate of the flows for which matches(const SampledFlow&) holds.
+  double estimate_rate(const auto& matches) const {
+    double weight = 0;
+    for (const SampledFlow& flow : flows_) weight += matches(flow) ? flow.weight : 0;
+    return weight / duration_;
+  }
+  double estimate_prefix_rate(const FloodPrefix& prefix) const {
+    return estimate_rate([&](const SampledFlow& flow) { return prefix.matches_flow(flow.key); });
+  }
+
+ private:
+  static constexpr size_t kCapacity = 2048;
+
+  // Systematic sampling. Returns the flow's new weight, or 0 if it is not sampled.
+  float resample_weight(float weight);
+  void halve_sample();
+
+  std::vector<SampledFlow> flows_;
+  double duration_ = 0;
+  double min_weight_ = 0;  // The sampling interval; 0 until the sample has been full.
+  double unsampled_weight_ = 0;
+  double last_weight_ = 0;
+};
+
+}  // namespace flowstitch::router

@@ -1,0 +1,239 @@
+#include <gtest/gtest.h>
+
+#include "tests/router/sampling/allocation_counter.h"
+#include "tests/router/sampling/flood_traffic.h"
+
+namespace flowstitch::router {
+namespace {
+
+constexpr uint32_t kFloodTestBudget = 8000;
+const uint32_t kOtherHops = pack_hops(3, 4);
+const FloodPrefix kVictim = parse_flood_prefix("198.51.100.7", 32);
+const FloodPrefix kVictimSubnet = parse_flood_prefix("198.51.100.0", 24);
+
+TrafficSource make_usual_source(double budgets) { return {budgets * kFloodTestBudget, {}, true}; }
+
+TrafficSource make_flood(const FloodPrefix& prefix, double budgets, double begin_time = 1.5) {
+  return {budgets * kFloodTestBudget, prefix, false, begin_time};
+}
+
+// A sampler that owns all hashes, with its traffic.
+class FloodedRouter {
+ public:
+  explicit FloodedRouter(std::vector<TrafficSource> sources, bool owns_ranges = true)
+      : source_count_(sources.size()),
+        traffic_(std::move(sources)),
+        sampler_({.record_budget = kFloodTestBudget}, kTestHashKey) {
+    if (owns_ranges)
+      sampler_.set_claims({{1, {{kTestHops, get_all_hashes()}, {kOtherHops, get_all_hashes()}}}});
+  }
+
+  // Also checks the budget, the retained shares and the refusals of each epoch.
+  void run_epochs(int epoch_count) {
+    for (; epoch_count > 0; --epoch_count, ++epoch_) {
+      traffic_.clear_flows();
+      sampler_.start_epoch(epoch_ * TrafficMix::kEpochUs);
+      for (int64_t step = 0; step < TrafficMix::kStepsPerEpoch; ++step) {
+        const TestTraffic traffic =
+            traffic_.generate_step(epoch_ * TrafficMix::kStepsPerEpoch + step);
+        const uint64_t allocation_count = get_allocation_count();
+        sampler_.process_packets(traffic.packets);
+        ASSERT_EQ(get_allocation_count(), allocation_count);
+      }
+      records_.clear();
+      sampler_.visit_records(
+          [&](const FlowRecord& record) { records_[record.key] = record.sum_parts(); });
+      if (!records_.empty()) check_promises();
+    }
+  }
+
+  std::vector<FloodPrefix> list_prefixes() const {
+    std::vector<FloodPrefix> prefixes;
+    for (const FloodStatus& status : get_floods()) prefixes.push_back(status.flood.prefix);
+    return prefixes;
+  }
+  std::span<const FloodStatus> get_floods() const { return sampler_.get_table().get_floods(); }
+  const Sampler& get_sampler() const { return sampler_; }
+
+  // Both are for the last epoch.
+  double compute_recorded_share(size_t source_index) const {
+    const auto& flows = traffic_.get_flows(source_index);
+    const auto count =
+        std::ranges::count_if(flows, [&](const auto& flow) { return records_.contains(flow.key); });
+    return static_cast<double>(count) / static_cast<double>(flows.size());
+  }
+  double compute_recorded_byte_share(size_t source_index) const {
+    double recorded_count = 0;
+    double total_count = 0;
+    for (const TrafficMix::Flow& flow : traffic_.get_flows(source_index)) {
+      total_count += static_cast<double>(flow.byte_count);
+      if (records_.contains(flow.key))
+        recorded_count += static_cast<double>(records_.at(flow.key).bytes);
+    }
+    return recorded_count / total_count;
+  }
+  size_t count_records(const FloodPrefix& prefix) const {
+    return std::ranges::count_if(
+        records_, [&](const auto& entry) { return prefix.matches_flow(entry.first); });
+  }
+
+ private:
+  void check_promises() const {
+    EXPECT_LE(records_.size(), kFloodTestBudget);
+    FlowHasher hasher(kTestHashKey);
+    Counters unrecorded;
+    for (size_t index = 0; index < source_count_; ++index) {
+      for (const TrafficMix::Flow& flow : traffic_.get_flows(index)) {
+        uint64_t threshold = sampler_.get_table().get_status().priority_threshold;
+        for (const FloodStatus& status : get_floods()) {
+          if (status.flood.prefix.matches_flow(flow.key))
+            threshold = std::min(threshold, status.priority_threshold);
+        }
+        const auto entry = records_.find(flow.key);
+        const Counters recorded = entry == records_.end() ? Counters() : entry->second;
+        if (hasher.hash_key(flow.key).priority < threshold) {
+          ASSERT_EQ(recorded.bytes, flow.byte_count);
+        }
+        unrecorded.packets += flow.packet_count - recorded.packets;
+        unrecorded.bytes += flow.byte_count - recorded.bytes;
+      }
+    }
+    EXPECT_EQ(sampler_.get_refusals().packet_count, unrecorded.packets);
+    EXPECT_EQ(sampler_.get_refusals().byte_count, unrecorded.bytes);
+  }
+
+  size_t source_count_;
+  TrafficMix traffic_;
+  Sampler sampler_;
+  int64_t epoch_ = 0;
+  std::map<FlowKey, Counters> records_;
+};
+
+TEST(FloodTest, FindsExactlyTheFloodsPrefixAndKeepsAllOtherFlows) {
+  for (const FloodPrefix& prefix :
+       {kVictim, kVictimSubnet, parse_flood_prefix("198.51.64.0", 18),
+        parse_flood_prefix("203.0.113.9", 32, true), parse_flood_prefix("2001:db8:1::1", 128),
+        parse_flood_prefix("2001:db8:1:2::", 64), parse_flood_prefix("2001:db8:5::", 48, true)}) {
+    SCOPED_TRACE(format_prefix_filter(prefix));
+    FloodedRouter router({make_usual_source(0.9), make_flood(prefix, 20)});
+    router.run_epochs(2);
+    EXPECT_EQ(router.list_prefixes(), std::vector{prefix});
+    EXPECT_EQ(router.get_sampler().get_retained_share(), 1);
+    EXPECT_EQ(router.compute_recorded_share(0), 1);
+    EXPECT_GT(router.get_sampler().get_record_count(), 0.99 * kFloodTestBudget);
+    EXPECT_EQ(router.get_floods()[0].refusals.byte_count,
+              router.get_sampler().get_refusals().byte_count);
+  }
+}
+
+TEST(FloodTest, CostsAnOverloadedTableLessThanHalfAPoint) {
+  for (const double begin_time : {1.0, 1.5, 1.9}) {
+    FloodedRouter router({make_usual_source(1.2), make_flood(kVictim, 50, begin_time)});
+    router.run_epochs(2);
+    EXPECT_GT(router.count_records({}) + router.count_records({.ip_version = 6}) -
+                  router.count_records(kVictim),
+              0.995 * kFloodTestBudget)
+        << begin_time;
+  }
+}
+
+TEST(FloodTest, FindsFloodsOfLargeOrRepeatedPackets) {
+  for (const auto& [budgets, packet_count, ip_length] :
+       {std::tuple(0.5, 1, 1400), std::tuple(5.0, 3, 60), std::tuple(40.0, 2, 1400)}) {
+    TrafficSource flood = make_flood(kVictim, budgets);
+    flood.packet_count = packet_count;
+    flood.ip_length = ip_length;
+    FloodedRouter router({make_usual_source(0.9), flood});
+    router.run_epochs(2);
+    EXPECT_EQ(router.list_prefixes(), std::vector{kVictim}) << budgets;
+    EXPECT_EQ(router.compute_recorded_share(0), 1) << budgets;
+  }
+}
+
+TEST(FloodTest, FindsSimultaneousFloodsAndGivesEachItsOwnShare) {
+  std::vector<TrafficSource> sources = {make_usual_source(0.5)};
+  for (uint8_t index = 0; index < 6; ++index)
+    sources.push_back(
+        make_flood({{10, static_cast<uint8_t>(index / 2), index, 1}, 32}, index == 0 ? 1 : 10));
+  FloodedRouter router(sources);
+  router.run_epochs(2);
+  EXPECT_EQ(router.get_floods().size(), 6);
+  EXPECT_EQ(router.compute_recorded_share(0), 1);
+  EXPECT_GT(router.compute_recorded_share(1), 5 * router.compute_recorded_share(2));
+}
+
+TEST(FloodTest, AFloodStaysOneLongerThanTheHistoryAndThenEnds) {
+  TrafficSource flood = make_flood(kVictim, 2);
+  flood.end_time = 39.5;
+  FloodedRouter router({make_usual_source(0.5), {0.1 * kFloodTestBudget, kVictim}, flood});
+  router.run_epochs(39);
+  EXPECT_EQ(router.list_prefixes(), std::vector{kVictim});
+  EXPECT_EQ(router.compute_recorded_share(0), 1);
+  // The victim's usual flows have one small packet too, so only its history shows that they are
+  // none.
+  router.run_epochs(3);
+  EXPECT_TRUE(router.get_floods().empty());
+}
+
+TEST(FloodTest, UsualEventsAreNotFloods) {
+  const auto make_late = [](TrafficSource source, uint32_t hops = kTestHops) {
+    source.begin_time = 2.3;
+    source.hops = hops;
+    return source;
+  };
+  const TrafficSource busy_server = make_flood(kVictim, 3, 0);
+  const TrafficSource data_prefix{2.0 * kFloodTestBudget, kVictimSubnet, true};
+  const std::map<std::string, std::vector<TrafficSource>> cases = {
+      {"a server that is busy from the start", {make_usual_source(0.2), busy_server}},
+      {"its threefold surge",
+       {make_usual_source(0.2), busy_server, make_late(busy_server), make_late(busy_server)}},
+      {"its reroute among other traffic",
+       {make_usual_source(0.5), make_late(busy_server, kOtherHops),
+        make_late(make_usual_source(3), kOtherHops)}},
+      {"the reroute of one prefix", {make_usual_source(0.5), make_late(data_prefix, kOtherHops)}},
+      {"a surge to an idle prefix", {make_usual_source(1), make_late(data_prefix)}},
+      {"a flood that no prefix describes",
+       {make_usual_source(0.5), make_late({10.0 * kFloodTestBudget})}}};
+  for (const auto& [name, sources] : cases) {
+    FloodedRouter router(sources);
+    for (int epoch = 0; epoch < 4; ++epoch) {
+      router.run_epochs(1);
+      EXPECT_TRUE(router.get_floods().empty()) << name << " in epoch " << epoch;
+    }
+    EXPECT_EQ(router.get_sampler().get_flood_flow_count(), 0) << name;
+  }
+}
+
+TEST(FloodTest, AFloodedOrSpoofedPrefixKeepsItsUsualShareAndMoreRealFlowsThanWithoutIsolation) {
+  FloodPrefix spoofed_sources = kVictimSubnet;
+  spoofed_sources.is_source = true;
+  for (const FloodPrefix& prefix : {kVictimSubnet, spoofed_sources}) {
+    for (const double budgets : {1.5, 30.0}) {
+      SCOPED_TRACE(budgets);
+      const TrafficSource real_flows{0.1 * kFloodTestBudget, prefix, true};
+      FloodedRouter router({make_usual_source(1), real_flows, make_flood(prefix, budgets, 2)});
+      // The same flood, spread over all addresses.
+      FloodedRouter reference(
+          {make_usual_source(1), real_flows, {budgets * kFloodTestBudget, {}, false, 2}});
+      router.run_epochs(3);
+      reference.run_epochs(3);
+      ASSERT_EQ(router.list_prefixes(), std::vector{prefix});
+      EXPECT_GT(router.count_records(prefix), 0.85 * 0.1 / 1.1 * kFloodTestBudget);
+      EXPECT_GE(router.compute_recorded_share(1), reference.compute_recorded_share(1));
+      EXPECT_GE(router.compute_recorded_byte_share(1), reference.compute_recorded_byte_share(1));
+    }
+  }
+}
+
+TEST(FloodTest, ContextsLeaveOutAFloodEvenIfTheyOwnNothing) {
+  FloodedRouter router({make_usual_source(2), make_flood(kVictimSubnet, 40)}, false);
+  router.run_epochs(3);
+  router.get_sampler().visit_contexts([](uint32_t /*hops*/, const ContextTraffic& traffic) {
+    EXPECT_NEAR(traffic.flow_count / (3 * 2 * kFloodTestBudget), 1, 0.02);
+    EXPECT_NEAR(traffic.new_flow_count / (3 * 2 * kFloodTestBudget), 1, 0.02);
+  });
+  EXPECT_NEAR(router.get_sampler().get_flood_flow_count() / (1.5 * 40 * kFloodTestBudget), 1, 0.03);
+}
+
+}  // namespace
+}  // namespace flowstitch::router
