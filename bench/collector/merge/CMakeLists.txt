@@ -1,3 +1,3 @@
 add_executable(merge_bench merge_bench.cc)
 target_include_directories(merge_bench PRIVATE ${PROJECT_SOURCE_DIR})
-target_link_libraries(merge_bench flowstitch_collector_merge)
+target_link_libraries(merge_bench flowstitch_collector_merge flowstitch_common_config)

@@ -30,6 +30,7 @@ uint64_t count_chunk_bytes(RowChunk& chunk) {
 uint64_t count_shard_bytes(MergeService& merge_service, Epoch epoch) {
   std::atomic<uint64_t> byte_count = 0;
   for (const MergedEpochPointer& merged : merge_service.read_epochs(epoch, epoch)) {
+    if (const auto stored_count = merged->get_byte_count()) return *stored_count;
     const size_t batch_count = merged->get_batch_count();
     const size_t thread_count = get_usable_core_count(1 + batch_count / kBatchesPerCountingThread);
     run_tasks(batch_count, {thread_count}, [&](size_t index, size_t /*thread_index*/) {

@@ -4,8 +4,9 @@
 
 namespace flowstitch::collector {
 
-std::string encode_batch_overlay(std::span<const uint32_t> states,
-                                 std::vector<FlowOverride> overrides) {
+std::string encode_batch_overlay(BatchChanges changes) {
+  const std::vector<uint32_t>& states = changes.states;
+  std::vector<FlowOverride>& overrides = changes.overrides;
   if (overrides.empty() && std::ranges::none_of(states, std::identity())) return {};
   std::string output;
   RankBitmapBuilder flow_rows(states.size());
@@ -35,6 +36,20 @@ std::string encode_batch_overlay(std::span<const uint32_t> states,
   return output;
 }
 
+BatchChanges decode_batch_overlay(std::string_view bytes, uint32_t record_count) {
+  BatchChanges changes{std::vector<uint32_t>(record_count)};
+  if (bytes.empty()) return changes;
+  const BatchOverlay overlay(bytes, record_count);
+  ValueBlock states;
+  for (uint32_t begin = 0; begin < record_count; begin += kBlockSize) {
+    const uint32_t count = std::min(kBlockSize, record_count - begin);
+    overlay.get_states().read_range(begin, count, states.data());
+    std::copy_n(states.begin(), count, changes.states.begin() + begin);
+  }
+  changes.overrides = overlay.read_overrides(record_count);
+  return changes;
+}
+
 BatchOverlay::BatchOverlay(std::string_view bytes, uint32_t record_count) {
   ByteCursor cursor(bytes);
   flow_rows_ = RankBitmap(cursor, record_count);
@@ -43,6 +58,22 @@ BatchOverlay::BatchOverlay(std::string_view bytes, uint32_t record_count) {
   const uint32_t override_count = override_rows_.get_rank(record_count);
   for (Column& column : overrides_) column = Column(cursor, override_count);
   unproven_bytes_ = Column(cursor, override_count);
+}
+
+std::vector<FlowOverride> BatchOverlay::read_overrides(uint32_t record_count) const {
+  std::vector<FlowOverride> flows;
+  override_rows_.visit_set_bits(0, record_count, [&](uint32_t row) {
+    const auto index = static_cast<uint32_t>(flows.size());
+    const auto& [tcp_flags, packets, bytes, first_times, durations] = overrides_;
+    const uint64_t first_us = first_times.get_value(index);
+    flows.push_back(
+        {{packets.get_value(index), bytes.get_value(index), static_cast<int64_t>(first_us),
+          static_cast<int64_t>(first_us + durations.get_value(index))},
+         row,
+         static_cast<uint8_t>(tcp_flags.get_value(index)),
+         unproven_bytes_.get_value(index)});
+  });
+  return flows;
 }
 
 void BatchOverlay::apply_overrides(BatchColumn column, RowSelection rows, uint64_t* values) const {

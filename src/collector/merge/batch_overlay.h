@@ -37,9 +37,16 @@ struct FlowOverride {
   uint64_t unproven_bytes = 0;
 };
 
-// `states` has RecordState::pack of each row. The result is empty if merge changed nothing.
-std::string encode_batch_overlay(std::span<const uint32_t> states,
-                                 std::vector<FlowOverride> overrides);
+// The decoded overlay of one batch.
+struct BatchChanges {
+  std::vector<uint32_t> states;  // RecordState::pack by row.
+  std::vector<FlowOverride> overrides;
+};
+
+// The result is empty if merge changed nothing.
+std::string encode_batch_overlay(BatchChanges changes);
+// The reverse. Throws CorruptDataError.
+BatchChanges decode_batch_overlay(std::string_view bytes, uint32_t record_count);
 
 // A view of a non-empty result of encode_batch_overlay.
 class BatchOverlay {
@@ -58,6 +65,7 @@ class BatchOverlay {
     return override_rows_.get_bit(row) ? unproven_bytes_.get_value(override_rows_.get_rank(row))
                                        : 0;
   }
+  std::vector<FlowOverride> read_overrides(uint32_t record_count) const;
 
   static constexpr std::array kOverriddenColumns = {BatchColumn::kTcpFlags, BatchColumn::kPackets,
                                                     BatchColumn::kBytes, BatchColumn::kFirstUs,

@@ -1,31 +1,76 @@
+// See docs/internals/merge.md#stages.
 #pragma once
 
-#include <functional>
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "collector/merge/group_resolver.h"
 #include "collector/merge/merge_input.h"
-#include "collector/merge/part_selector.h"
-#include "common/base/memory_limit.h"
-#include "common/base/parallel.h"
+#include "collector/merge/merge_options.h"
 
 namespace flowstitch::collector {
-
-// No option affects the result.
-struct MergeOptions {
-  ThreadOptions threads;
-  // Records that one thread groups by key at a time. The default depends on the batch count.
-  std::optional<size_t> partition_size;
-  uint64_t memory_limit_bytes = UINT64_MAX;                                 // Of the whole process.
-  std::function<uint64_t()> read_used_bytes = read_anonymous_memory_bytes;  // Thread-safe.
-};
 
 // Of the epoch and its predecessor.
 size_t count_batch_bytes(const MergeInput& input);
 
-// Returns the content of the epoch's overlay file. `may_share_path` must be thread-safe, and is
-// used only if input.is_legacy(). Throws CorruptDataError if a batch is corrupt, and
+// Merges one epoch again and again while it gains objects, and repeats only the work that they
+// affect. Not thread-safe. Its functions throw CorruptDataError if a batch is corrupt, and
 // UnavailableError before the process would reach its memory limit.
+class EpochMerger {
+ public:
+  EpochMerger(Epoch epoch, const Timing& timing, MergeOptions options);
+
+  Epoch get_epoch() const { return epoch_; }
+  // Of what it keeps between calls.
+  size_t count_memory_bytes() const;
+
+  // Takes those of the keys that `other` has decoded which this epoch needs.
+  void share_keys(const EpochMerger& other);
+  // Decodes the objects that it has not seen, ahead of merge_objects.
+  void decode_objects(const MergeInput& input);
+  // Whether `input` has each batch of its shard that a manifest names. Call decode_objects first.
+  bool has_named_batches(const MergeInput& input) const;
+  // Returns the content of the epoch's overlay file, which depends on no earlier call.
+  // `may_share_path` must be thread-safe, and is used only if input.is_legacy().
+  std::string merge_objects(const MergeInput& input, const PathPredicate& may_share_path);
+
+ private:
+  // The last merge.
+  struct Result {
+    std::vector<ObjectId> input_ids;  // Ascending.
+    UpgradedEpochs upgraded;
+    SecondKeys second_keys;
+    std::map<ObjectId, BatchResult> batches;
+  };
+
+  // Both need the results of decode_objects, and an input with a batch.
+  MergedManifests list_manifests(const MergeInput& input) const;
+  uint16_t get_shard(const MergeInput& input) const;
+  TaskRunner make_task_runner(const MergeInput& input) const;
+  // The last result if `next` can continue it, and otherwise one without inputs.
+  Result take_last_result(const Result& next);
+  std::vector<JoinedBatch> list_batches(const MergeInput& input, const Result& last,
+                                        const PartProver& prover) const;
+  std::vector<RecordGroups> join_keys(std::span<const JoinedBatch> batches, size_t own_batch_count,
+                                      const PartProver& prover, const TaskRunner& runner) const;
+  void resolve_flows(std::span<const RecordGroups> partitions,
+                     std::span<const ResolvedBatch> batches, const FlowResolver& resolver,
+                     const TaskRunner& runner) const;
+  std::string write_overlay(const MergeInput& input,
+                            const std::map<ObjectId, BatchResult>& results) const;
+
+  const Epoch epoch_;
+  const Timing timing_;
+  const MergeOptions options_;
+  std::map<ObjectId, std::shared_ptr<const BatchKeys>> keys_;  // Also of the previous epoch.
+  std::map<ObjectId, std::optional<pb::Manifest>> manifests_;  // Results of decode_merged_fields.
+  std::optional<Result> result_;
+};
+
+// One call of EpochMerger::merge_objects.
 std::string merge_epoch(const MergeInput& input, const Timing& timing,
                         const PathPredicate& may_share_path, const MergeOptions& options = {});
 

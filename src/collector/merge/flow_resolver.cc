@@ -3,41 +3,64 @@
 #include <algorithm>
 #include <tuple>
 
+#include "collector/merge/ttl_classes.h"
 #include "common/base/invariant.h"
 #include "common/flow/translation.h"
 
 namespace flowstitch::collector {
 
-FlowResolver::FlowResolver(std::span<const BatchReader> batches, std::span<BatchChanges> changes,
-                           PartSelector selector, const SecondKeys& second_keys)
-    : batches_(batches),
-      changes_(changes),
-      selector_(std::move(selector)),
-      second_keys_(second_keys) {}
+namespace {
 
-void FlowResolver::read_group(RecordGroup group) {
+RecordPart sum_record_parts(const MergeRecord& record) {
+  RecordPart total = record.parts.front();
+  for (const RecordPart& part : std::span(record.parts).subspan(1)) join_part(part, total);
+  return total;
+}
+
+}  // namespace
+
+FlowResolver::FlowResolver(PartSelector selector, const SecondKeys& second_keys)
+    : selector_(std::move(selector)), second_keys_(second_keys) {}
+
+TtlClass FlowResolver::get_ttl_class(const MergeRecord& record) const {
+  if (selector_.get_prover().is_clock_unusable(record.clock_error_us)) return kSelfConflictingClass;
+  const RecordPart total = sum_record_parts(record);
+  const TtlClass ttl_class = classify_record(total.ttl, record.context);
+  if (record.is_previous) return ttl_class;
+  return second_keys_.may_match_record(record.key, total.first_us)
+             ? kSelfConflictingClass
+             : std::min(ttl_class, second_keys_.get_max_class());
+}
+
+// This is the rule by which KeyJoiner omits a flow. It also applies here, so that the result does
+// not depend on the flows that KeyJoiner passes needlessly, such as those with colliding hashes.
+bool FlowResolver::counts_in_full(std::span<MergeRecord* const> records) const {
+  if (records.size() > 1 && !records[1]->is_previous) return false;
+  const TtlClass own_class = get_ttl_class(*records[0]);
+  return own_class != kSelfConflictingClass &&
+         std::ranges::all_of(records.subspan(1), [&](const MergeRecord* previous) {
+           return are_classes_disjoint(own_class, get_ttl_class(*previous));
+         });
+}
+
+void FlowResolver::read_records(std::span<MergeRecord* const> records) {
   contributions_.clear();
   parts_.clear();
   previous_parts_.clear();
-  for (const LoadedRecord& loaded : group) {
-    const RecordReference reference = loaded.reference;
-    const FlowRecord& record = *loaded.record;
-    const BatchReader& batch = batches_[reference.batch_index];
-    const bool is_previous = reference.batch_index >= changes_.size();
-    if (!is_previous) contributions_.push_back({reference, record.tcp_flags, record.parts.size()});
-    for (const RecordPart& part : record.parts) {
-      (is_previous ? previous_parts_ : parts_)
-          .push_back({part, record.context, batch.get_info().incarnation,
-                      batch.get_info().clock_error_us});
+  for (MergeRecord* record : records) {
+    if (!record->is_previous) contributions_.push_back({record});
+    for (const RecordPart& part : record->parts) {
+      (record->is_previous ? previous_parts_ : parts_)
+          .push_back({part, record->context, record->incarnation, record->clock_error_us});
     }
   }
 }
 
-void FlowResolver::write_changes() {
+std::optional<FlowOverride> FlowResolver::write_states() {
   FlowOverride flow;
   size_t contributor_count = 0;
   for (const Contribution& contribution : contributions_) {
-    flow.tcp_flags |= contribution.tcp_flags;
+    flow.tcp_flags |= contribution.record->tcp_flags;
     flow.unproven_bytes += contribution.unproven_bytes;
     if (contribution.counted.packets == 0) continue;
     add_counters(contribution.counted, flow.counters);
@@ -50,25 +73,23 @@ void FlowResolver::write_changes() {
       });
   const auto status = contributor_count == 1 ? RecordStatus::kUnique : RecordStatus::kJoined;
   for (const Contribution& contribution : contributions_) {
-    changes_[contribution.record.batch_index].states[contribution.record.row] =
-        RecordState{.status = contribution.counted.packets == 0 ? RecordStatus::kDuplicate : status,
-                    .is_secondary = &contribution != &primary || primary.is_translated,
-                    .removed_parts = contribution.removed_parts}
-            .pack();
+    contribution.record->state = {
+        .status = contribution.counted.packets == 0 ? RecordStatus::kDuplicate : status,
+        .is_secondary = &contribution != &primary || primary.is_translated,
+        .removed_parts = contribution.removed_parts};
   }
 
-  if (primary.is_translated) return;  // The packets belong to the flow with their original key.
+  // The packets belong to the flow with their original key.
+  if (primary.is_translated) return std::nullopt;
   if (contributor_count == 0) {
     flow.counters = {0, 0, primary.recorded.first_us, primary.recorded.last_us};
   }
-  if (flow.counters == primary.recorded && flow.tcp_flags == primary.tcp_flags &&
+  if (flow.counters == primary.recorded && flow.tcp_flags == primary.record->tcp_flags &&
       flow.unproven_bytes == 0) {
-    return;
+    return std::nullopt;
   }
-  flow.row = primary.record.row;
-  BatchChanges& changes = changes_[primary.record.batch_index];
-  const std::lock_guard lock(changes.override_mutex);
-  changes.overrides.push_back(flow);
+  flow.row = static_cast<uint32_t>(&primary - contributions_.data());
+  return flow;
 }
 
 // The flow's counters are the sum of the counted parts, so they are within the truth if those are
@@ -85,18 +106,19 @@ void FlowResolver::check_counted_parts() const {
   }
 }
 
-void FlowResolver::resolve_flow(RecordGroup group) {
-  if (group[0].reference.batch_index >= changes_.size()) return;  // It ended in the previous epoch.
-  read_group(group);
-  selector_.select_parts(parts_, previous_parts_, second_keys_.get_evidence(),
-                         group[0].record->key);
+std::optional<FlowOverride> FlowResolver::resolve_flow(std::span<MergeRecord* const> records) {
+  if (records[0]->is_previous) return std::nullopt;  // It ended in the previous epoch.
+  records[0]->state = {};
+  if (counts_in_full(records)) return std::nullopt;
+  read_records(records);
+  const FlowKey& key = records[0]->key;
+  selector_.select_parts(parts_, previous_parts_, second_keys_.get_evidence(), key);
   for (MergePart& part : parts_) {
-    if (second_keys_.matches_part(group[0].record->key, part.context, part.first_us))
-      part.is_counted = false;
+    if (second_keys_.matches_part(key, part.context, part.first_us)) part.is_counted = false;
   }
   const MergePart* part = parts_.data();
   for (Contribution& contribution : contributions_) {
-    for (size_t index = 0; index < contribution.part_count; ++index, ++part) {
+    for (size_t index = 0; index < contribution.record->parts.size(); ++index, ++part) {
       add_counters(*part, contribution.recorded);
       contribution.is_translated = contribution.is_translated && part->is_translated;
       if (part->is_counted) {
@@ -110,7 +132,7 @@ void FlowResolver::resolve_flow(RecordGroup group) {
     }
   }
   check_counted_parts();
-  write_changes();
+  return write_states();
 }
 
 }  // namespace flowstitch::collector

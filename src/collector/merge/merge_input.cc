@@ -50,8 +50,7 @@ uint64_t MergeInput::compute_revision(const Timing& timing) const {
   std::vector<std::array<uint64_t, 3>> ids = {{pack_timing_bounds(timing), 0, 0}};
   const auto histories = is_legacy() ? get_objects(snapshot, ObjectKind::kRoutingHistory)
                                      : std::span<const StoredObject>();
-  for (const auto objects : {get_previous_batches(), get_batches(),
-                             get_objects(snapshot, ObjectKind::kManifest), histories}) {
+  for (const auto objects : {get_previous_batches(), get_batches(), get_manifests(), histories}) {
     for (const auto& [id, content] : objects) {
       ids.push_back(
           {id.epoch, id.incarnation,

@@ -25,6 +25,9 @@ struct MergeInput {
   Epoch get_epoch() const { return snapshot->epoch; }
   std::span<const StoredObject> get_batches() const;
   std::span<const StoredObject> get_previous_batches() const;
+  std::span<const StoredObject> get_manifests() const {
+    return get_objects(snapshot, ObjectKind::kManifest);
+  }
   // True if no batch of either epoch has TTLs, so that the merge rules of release 0.3.0 apply.
   // Throws CorruptDataError.
   bool is_legacy() const;

@@ -110,9 +110,27 @@ std::vector<std::pair<Epoch, Epoch>> MergeService::split_period(Epoch first, Epo
   return parts;
 }
 
-void MergeService::prepare_epoch(Epoch epoch) {
-  const MergeInput input{store_.read_local(epoch), store_.read_local(epoch - 1)};
-  if (input.snapshot && !input.snapshot->objects.empty()) find_or_merge_epoch(input);
+MergeInput MergeService::read_local_input(Epoch epoch) {
+  return {store_.read_local(epoch), store_.read_local(epoch - 1)};
+}
+
+bool MergeService::decode_arrivals(const MergeInput& input) {
+  const std::lock_guard lock(merge_mutex_);
+  arriving_epoch_ = input.get_epoch();
+  bool has_all_batches = true;
+  if (fits_memory(input)) {
+    run_merger(input, [&](EpochMerger& merger) {
+      merger.decode_objects(input);
+      has_all_batches = merger.has_named_batches(input);
+    });
+  }
+  return has_all_batches;
+}
+
+void MergeService::prepare_epoch(const MergeInput& input) {
+  const MergedEpochPointer merged = find_or_merge_epoch(input);
+  if (merged->get_overlay().data() == get_unsaved_overlay(input.get_epoch()).data())
+    save_overlay(input.get_epoch(), merged->get_overlay());
 }
 
 MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const SharedBytes& overlay,
@@ -121,6 +139,8 @@ MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const Sha
     auto merged = std::make_shared<const MergedEpoch>(input, overlay, [this, input] {
       store_.remove_cache_file(input.get_epoch(), kOverlayFileName);
       report_corrupt_batches(input);
+      const std::lock_guard lock(merge_mutex_);
+      remove_merger(input.get_epoch());
     });
     if (!revision) revision = input.compute_revision(timing_);
     return merged->get_revision() == revision ? merged : nullptr;
@@ -132,23 +152,22 @@ MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const Sha
 
 MergedEpochPointer MergeService::find_merged_epoch(const MergeInput& input,
                                                    std::optional<uint64_t> revision) {
-  SharedBytes overlay;
-  {
-    const std::lock_guard lock(unsaved_mutex_);
-    if (unsaved_epoch_ == input.get_epoch()) overlay = unsaved_overlay_;
-  }
-  if (overlay.empty()) overlay = store_.read_cache_file(input.get_epoch(), kOverlayFileName);
-  return overlay.empty() ? nullptr : open_overlay(input, overlay, revision);
+  const auto try_open = [&](const SharedBytes& overlay) {
+    return overlay.empty() ? nullptr : open_overlay(input, overlay, revision);
+  };
+  const MergedEpochPointer unsaved = try_open(get_unsaved_overlay(input.get_epoch()));
+  return unsaved ? unsaved : try_open(store_.read_cache_file(input.get_epoch(), kOverlayFileName));
 }
 
 MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {
   if (MergedEpochPointer merged = find_merged_epoch(input)) return merged;
-  const std::lock_guard lock(merge_mutex_);
+  std::unique_lock lock(merge_mutex_);
   if (MergedEpochPointer merged = find_merged_epoch(input)) return merged;
 
+  const Epoch epoch = input.get_epoch();
   const size_t max_free_heap_bytes = adapt_heap_to_epoch(input, options_.memory_limit_bytes);
   SharedBytes overlay;
-  try {
+  run_merger(input, [&](EpochMerger& merger) {
     PathPredicate may_share_path;
     if (input.is_legacy()) {
       const EpochSnapshot& snapshot = *input.snapshot;
@@ -156,30 +175,77 @@ MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {
           std::bind_front(&RouteProof::may_share_path,
                           RouteProof(timing_, snapshot, history_builder_.build_history(snapshot)));
     }
-    overlay = SharedBytes(merge_epoch(input, timing_, may_share_path, options_));
-  } catch (const CorruptDataError& error) {
-    throw_corruption(input, error);
-  } catch (const UnavailableError& error) {
-    log_error("{}", error.what());
-    trim_heap(0);  // The freed buffers would otherwise count against the next merge.
-    throw;
+    overlay = SharedBytes(merger.merge_objects(input, may_share_path));
+  });
+  {
+    const std::lock_guard unsaved_lock(unsaved_mutex_);
+    unsaved_epoch_ = epoch;
+    unsaved_overlay_ = overlay;
   }
-  save_overlay(input.get_epoch(), overlay);
-  handle_merge_(input.get_epoch());
+  handle_merge_(epoch);
+  if (epoch != arriving_epoch_) save_overlay(epoch, overlay);
+  lock.unlock();
   trim_heap(max_free_heap_bytes);
   // The mapped file is preferred, because a caller may hold many epochs at once.
   const MergedEpochPointer saved = find_merged_epoch(input);
   return saved ? saved : open_overlay(input, overlay);
 }
 
+// The keys of a batch take about half of its size.
+bool MergeService::fits_memory(const MergeInput& input) const {
+  return count_batch_bytes(input) <= options_.memory_limit_bytes / 4;
+}
+
+EpochMerger& MergeService::get_merger(Epoch epoch) {
+  const auto [entry, is_new] = mergers_.try_emplace(epoch, epoch, timing_, options_);
+  for (const auto& [other_epoch, other] : mergers_) {
+    if (other_epoch != epoch) entry->second.share_keys(other);
+  }
+  // After the arriving epoch, its predecessor is the most likely one to gain objects.
+  const Epoch kept_epoch = epoch == arriving_epoch_ ? epoch - 1 : arriving_epoch_;
+  if (is_new) {
+    std::erase_if(mergers_, [&](const auto& other) {
+      return other.first != epoch && other.first != kept_epoch;
+    });
+  }
+  return entry->second;
+}
+
+void MergeService::run_merger(const MergeInput& input,
+                              const std::function<void(EpochMerger&)>& run) {
+  const Epoch epoch = input.get_epoch();
+  try {
+    run(get_merger(epoch));
+  } catch (const CorruptDataError& error) {
+    throw_corruption(input, error);
+  } catch (const UnavailableError& error) {
+    log_error("{}", error.what());
+    mergers_.clear();
+    trim_heap(0);  // The freed buffers would otherwise count against the next merge.
+    throw;
+  }
+  if (!fits_memory(input)) mergers_.erase(epoch);
+  size_t byte_count = 0;
+  for (const auto& [other_epoch, merger] : mergers_) byte_count += merger.count_memory_bytes();
+  if (byte_count > options_.memory_limit_bytes / 8)
+    std::erase_if(mergers_, [&](const auto& other) { return other.first != arriving_epoch_; });
+}
+
+void MergeService::remove_merger(Epoch epoch) {
+  mergers_.erase(epoch);
+  const std::lock_guard lock(unsaved_mutex_);
+  if (unsaved_epoch_ == epoch) unsaved_overlay_ = {};
+}
+
+SharedBytes MergeService::get_unsaved_overlay(Epoch epoch) {
+  const std::lock_guard lock(unsaved_mutex_);
+  return unsaved_epoch_ == epoch ? unsaved_overlay_ : SharedBytes();
+}
+
 void MergeService::save_overlay(Epoch epoch, const SharedBytes& overlay) {
-  const auto set_unsaved_overlay = [&](const SharedBytes& bytes) {
-    const std::lock_guard lock(unsaved_mutex_);
-    unsaved_epoch_ = epoch;
-    unsaved_overlay_ = bytes;
-  };
-  set_unsaved_overlay(overlay);
-  if (store_.write_cache_file(epoch, kOverlayFileName, overlay.view())) set_unsaved_overlay({});
+  if (!store_.write_cache_file(epoch, kOverlayFileName, overlay.view())) return;
+  const std::lock_guard lock(unsaved_mutex_);
+  if (unsaved_overlay_.data() == overlay.data()) unsaved_overlay_ = {};
 }
 
 void MergeService::report_corrupt_batches(const MergeInput& input) {

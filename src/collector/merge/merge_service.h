@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 #include <optional>
 #include <stop_token>
@@ -39,8 +40,14 @@ class MergeService {
   // each a first and a last epoch.
   std::vector<std::pair<Epoch, Epoch>> split_period(Epoch first, Epoch last);
 
-  // Merges this replica's own objects, so that a later read_epochs finds the overlay.
-  void prepare_epoch(Epoch epoch);
+  // This replica's own objects, for the next two functions.
+  MergeInput read_local_input(Epoch epoch);
+  // Decodes the new objects of the epoch that has ended last, and keeps the result for its merges
+  // and those of the next epoch. Returns false if a manifest names a batch that `input` lacks. From
+  // now on, only prepare_epoch saves this epoch's overlay, so that no request waits for the disk.
+  bool decode_arrivals(const MergeInput& input);
+  // Merges `input` and saves the overlay, so that a later read_epochs finds it.
+  void prepare_epoch(const MergeInput& input);
 
   // `handler` is called after each merge, on its thread. Set it before any other call.
   void set_merge_handler(std::function<void(Epoch)> handler) { handle_merge_ = std::move(handler); }
@@ -55,6 +62,12 @@ class MergeService {
   MergedEpochPointer find_merged_epoch(const MergeInput& input,
                                        std::optional<uint64_t> revision = {});
   MergedEpochPointer find_or_merge_epoch(const MergeInput& input);
+  // The caller of these four holds merge_mutex_.
+  EpochMerger& get_merger(Epoch epoch);
+  void run_merger(const MergeInput& input, const std::function<void(EpochMerger&)>& run);
+  bool fits_memory(const MergeInput& input) const;
+  void remove_merger(Epoch epoch);
+  SharedBytes get_unsaved_overlay(Epoch epoch);
   void save_overlay(Epoch epoch, const SharedBytes& overlay);
   void report_corrupt_batches(const MergeInput& input);
   [[noreturn]] void throw_corruption(const MergeInput& input, const std::exception& cause);
@@ -64,9 +77,12 @@ class MergeService {
   HistoryBuilder& history_builder_;
   const MergeOptions options_;
   std::function<void(Epoch)> handle_merge_ = [](Epoch) {};
-  std::mutex merge_mutex_;
 
-  // The newest overlay, while it is being written or if the disk refused it.
+  std::mutex merge_mutex_;
+  Epoch arriving_epoch_ = kPermanentEpoch;  // That of the last call of decode_arrivals.
+  std::map<Epoch, EpochMerger> mergers_;    // Of that epoch and of one other.
+
+  // The last overlay, until the disk has accepted it.
   std::mutex unsaved_mutex_;
   Epoch unsaved_epoch_ = kPermanentEpoch;
   SharedBytes unsaved_overlay_;

@@ -10,9 +10,11 @@ MergedEpoch::MergedEpoch(MergeInput input, SharedBytes overlay,
       batches_(input_.get_batches()),
       overlay_(std::move(overlay)),
       sections_(overlay_.view(), kOverlayFormat),
-      header_(
-          ByteCursor(sections_.read_section(kOverlayHeaderSection)).read_value<OverlayHeader>()),
-      handle_corruption_(std::move(handle_corruption)) {}
+      handle_corruption_(std::move(handle_corruption)) {
+  ByteCursor cursor(sections_.read_section(kOverlayHeaderSection));
+  header_ = cursor.read_value<OverlayHeader>();
+  if (cursor.get_remaining_size() > 0) byte_count_ = cursor.read_value<uint64_t>();
+}
 
 void MergedEpoch::run_with_corruption_handler(const std::function<void()>& read_data) const {
   try {

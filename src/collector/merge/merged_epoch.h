@@ -36,10 +36,13 @@ class MergedEpoch {
             input_.previous_snapshot ? input_.previous_snapshot->digest : 0};
   }
   const EpochSnapshot& get_snapshot() const { return *input_.snapshot; }
+  const SharedBytes& get_overlay() const { return overlay_; }
   // See MergeInput::compute_revision.
   uint64_t get_revision() const { return header_.revision; }
   uint64_t get_record_count() const { return header_.record_count; }
   uint64_t get_flow_count() const { return header_.flow_count; }
+  // Of all flows. Overlays of releases up to 0.6.0 lack it.
+  std::optional<uint64_t> get_byte_count() const { return byte_count_; }
   EpochStatus get_status() const {
     return {get_epoch(), get_revision(), get_record_count(), get_flow_count()};
   }
@@ -60,6 +63,7 @@ class MergedEpoch {
   SharedBytes overlay_;
   SectionReader sections_;
   OverlayHeader header_;
+  std::optional<uint64_t> byte_count_;
   std::function<void()> handle_corruption_;
 };
 

@@ -9,6 +9,7 @@ namespace flowstitch::collector {
 
 inline constexpr SectionFormat kOverlayFormat{{'F', 'S', 'O', 'V'}, 3};
 
+// The sum of the flows' bytes follows in the same section, except in releases up to 0.6.0.
 struct OverlayHeader {
   uint64_t revision = 0;
   uint64_t record_count = 0;

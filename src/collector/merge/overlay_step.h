@@ -6,8 +6,8 @@
 
 namespace flowstitch::collector {
 
-// Merges an epoch that has batches once its objects have stopped changing, so that the arrival of
-// hundreds of batches causes one merge. The arguments must outlive the step.
+// Decodes the batches of the epoch that has ended last as they arrive. Merges an epoch that has
+// batches once it is complete or arrivals pause. The arguments must outlive the step.
 Step make_overlay_step(MergeService& merge_service, ObjectStore& store, const Timing& timing,
                        const SettlementTest& is_settled);
 

@@ -100,6 +100,13 @@ bool PartProver::may_precede_delay(const MergePart& part, const MergePart& delay
          compute_max_hop_count(part.ttl, delay.ttl, 1) > 0;
 }
 
+int64_t PartProver::get_max_transit_us(TtlRange earlier, TtlRange later, int64_t earlier_error_us,
+                                       int64_t later_error_us) const {
+  return std::max(earlier_error_us, timing_.clock_error_us) +
+         std::max(later_error_us, timing_.clock_error_us) +
+         std::max(compute_max_hop_count(earlier, later, 0), 1) * timing_.path_delay_us;
+}
+
 int64_t PartProver::sum_clock_errors_us(const MergePart& first, const MergePart& second) const {
   return std::max(first.clock_error_us, timing_.clock_error_us) +
          std::max(second.clock_error_us, timing_.clock_error_us);

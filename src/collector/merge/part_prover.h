@@ -44,6 +44,10 @@ class PartProver {
   bool may_follow_translation(const MergePart& translation, const MergePart& part) const;
   // Whether `part` may have counted a packet of the delay record's part `delay` before it left.
   bool may_precede_delay(const MergePart& part, const MergePart& delay) const;
+  // Two parts with these exact TTLs and clock errors are disjoint if the gap from `earlier` to
+  // `later` exceeds the result, unless the flow has a translation or delay record.
+  int64_t get_max_transit_us(TtlRange earlier, TtlRange later, int64_t earlier_error_us,
+                             int64_t later_error_us) const;
 
  private:
   int64_t sum_clock_errors_us(const MergePart& first, const MergePart& second) const;

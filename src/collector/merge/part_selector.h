@@ -15,6 +15,9 @@ namespace flowstitch::collector {
 struct UpgradedEpochs {
   bool current = true;
   bool previous = true;
+
+  bool is_legacy() const { return !current && !previous; }
+  bool operator==(const UpgradedEpochs&) const = default;
 };
 
 // Not thread-safe.

@@ -23,35 +23,54 @@ NumericAddress decode_address(const std::string& bytes) {
 // Whether `manifest` describes a process that saved a record of every packet that it translated in
 // the epoch.
 bool has_all_translations(const ObjectId& manifest_id, const pb::Manifest& manifest,
-                          const MergeInput& input, const Timing& timing, uint16_t shard) {
-  const auto is_saved = [&](const pb::BatchReference& batch) {
-    ObjectId id = manifest_id;
-    id.kind = ObjectKind::kBatch;
-    id.sequence = batch.sequence();
-    return batch.shard() != shard ||
-           std::ranges::binary_search(input.get_batches(), id, {}, &StoredObject::id);
-  };
+                          std::span<const StoredObject> batches, const Timing& timing,
+                          uint16_t shard) {
   const auto lasts_to_end = [&](const pb::VersionPeriod& period) {
-    return period.end_us() == timing.get_end_us(input.get_epoch());
+    return period.end_us() == timing.get_end_us(manifest_id.epoch);
   };
-  return manifest.recording_since_us() <= timing.get_start_us(input.get_epoch()) &&
+  return manifest.recording_since_us() <= timing.get_start_us(manifest_id.epoch) &&
          std::ranges::any_of(manifest.versions(), lasts_to_end) &&
          std::ranges::all_of(manifest.drops(), &pb::DropPeriod::is_address_rewrite) &&
          manifest.retained_share() * kTranslationPriorityDivisor > 1 &&
-         std::ranges::all_of(manifest.batches(), is_saved);
+         has_all_batches(manifest_id, manifest, batches, shard);
 }
 
 }  // namespace
 
-SecondKeys::SecondKeys(const MergeInput& input, const Timing& timing, uint16_t shard) {
+bool has_all_batches(const ObjectId& manifest_id, const pb::Manifest& manifest,
+                     std::span<const StoredObject> batches, uint16_t shard) {
+  return std::ranges::all_of(manifest.batches(), [&](const pb::BatchReference& batch) {
+    ObjectId id = manifest_id;
+    id.kind = ObjectKind::kBatch;
+    id.sequence = batch.sequence();
+    return batch.shard() != shard || std::ranges::binary_search(batches, id, {}, &StoredObject::id);
+  });
+}
+
+std::optional<pb::Manifest> decode_merged_fields(std::string_view content) {
+  std::optional<pb::Manifest> manifest = try_decode_manifest(content);
+  if (!manifest) return std::nullopt;
+  pb::Manifest fields;
+  fields.set_recording_since_us(manifest->recording_since_us());
+  fields.set_retained_share(manifest->retained_share());
+  fields.mutable_batches()->Swap(manifest->mutable_batches());
+  fields.mutable_versions()->Swap(manifest->mutable_versions());
+  fields.mutable_drops()->Swap(manifest->mutable_drops());
+  fields.set_allocated_key_changes(manifest->release_key_changes());
+  fields.set_allocated_discards(manifest->release_discards());
+  return fields;
+}
+
+SecondKeys::SecondKeys(const MergedManifests& manifests, std::span<const StoredObject> batches,
+                       const Timing& timing, uint16_t shard) {
   std::set<uint32_t> complete_routers;
   std::map<uint32_t, TranslatedPrefixes> translators;
-  for (const StoredObject& object : get_objects(input.snapshot, ObjectKind::kManifest)) {
+  for (const auto& [id, fields] : manifests) {
+    const pb::Manifest& manifest = *fields;
     try {
-      const pb::Manifest manifest = decode_manifest(object.content.view());
-      if (has_all_translations(object.id, manifest, input, timing, shard))
-        complete_routers.insert(object.id.source);
-      evidence_.add_manifest(object.id, manifest);
+      if (has_all_translations(id, manifest, batches, timing, shard))
+        complete_routers.insert(id.source);
+      evidence_.add_manifest(id, manifest);
       for (const std::string& bytes : manifest.key_changes().tunnel_endpoints())
         tunnel_endpoints_.insert(decode_address(bytes));
       for (const pb::Translator& translator : manifest.key_changes().translators()) {
@@ -69,11 +88,18 @@ SecondKeys::SecondKeys(const MergeInput& input, const Timing& timing, uint16_t s
     if (!prefixes.has_translations()) continue;
     const bool is_complete = complete_routers.contains(router);
     // The NAT router's clock may date the epoch's last packets in the next epoch.
-    const int64_t since_us =
-        is_complete ? timing.get_end_us(input.get_epoch()) - 2 * timing.clock_error_us : INT64_MIN;
+    const int64_t end_us = timing.get_end_us(manifests.begin()->first.epoch);
+    const int64_t since_us = is_complete ? end_us - 2 * timing.clock_error_us : INT64_MIN;
     unrecorded_translations_.push_back({prefixes, since_us});
     earliest_unrecorded_us_ = std::min(earliest_unrecorded_us_, since_us);
   }
+}
+
+bool SecondKeys::has_equal_rules(const SecondKeys& other) const {
+  return evidence_.has_raised_ttls() == other.evidence_.has_raised_ttls() &&
+         tunnel_endpoints_ == other.tunnel_endpoints_ && local_ends_ == other.local_ends_ &&
+         tunnel_peers_ == other.tunnel_peers_ &&
+         unrecorded_translations_ == other.unrecorded_translations_;
 }
 
 bool SecondKeys::matches_part(const FlowKey& key, const Context& context, int64_t first_us) const {
@@ -103,38 +129,47 @@ bool SecondKeys::is_outer_key(const FlowKey& key, bool follows_router) const {
 // By index in `addresses`.
 std::vector<bool> SecondKeys::find_local_ends(const AddressDictionary& addresses) const {
   std::vector<bool> is_endpoint(addresses.get_size());
+  if (local_ends_.empty()) return is_endpoint;
   auto endpoint = local_ends_.begin();
-  for (uint32_t index = 0; index < addresses.get_size() && endpoint != local_ends_.end(); ++index) {
-    const NumericAddress address = addresses.get_address(index);
+  uint32_t index = 0;
+  addresses.visit_addresses([&](const NumericAddress& address) {
     while (endpoint != local_ends_.end() && *endpoint < address) ++endpoint;
     if (endpoint != local_ends_.end() && *endpoint == address) is_endpoint[index] = true;
-  }
+    ++index;
+  });
   return is_endpoint;
 }
 
-void SecondKeys::mark_rows(const BatchReader& batch, std::span<TtlClass> classes) const {
-  // Equal TTLs then prove nothing.
-  if (evidence_.has_raised_ttls()) {
-    for (TtlClass& row_class : classes) row_class = std::min(row_class, kUnprovenClass);
-  }
-  if (unrecorded_translations_.empty() && local_ends_.empty()) return;
+std::vector<bool> SecondKeys::mark_rows(const BatchReader& batch) const {
   const std::vector<bool> is_source_endpoint = find_local_ends(batch.get_sources());
   const std::vector<bool> is_destination_endpoint =
-      tunnel_peers_.empty() ? std::vector<bool>() : find_local_ends(batch.get_destinations());
-  const auto has_endpoint = [&](uint32_t row) {
-    return is_source_endpoint[batch.get_source_index(row)] ||
-           (!tunnel_peers_.empty() &&
-            is_destination_endpoint[batch.get_column(BatchColumn::kDestinationIndex)
-                                        .get_value(row)]);
-  };
-  const Context transit_context{.previous = 0};
-  for (uint32_t row = 0; row < classes.size(); ++row) {
-    const auto first_us =
-        static_cast<int64_t>(batch.get_column(BatchColumn::kFirstUs).get_value(row));
-    if (first_us < earliest_unrecorded_us_ && !has_endpoint(row)) continue;
-    if (matches_part(batch.read_key(row).get_flow_key(), transit_context, first_us))
-      classes[row] = kSelfConflictingClass;
+      tunnel_peers_.empty() ? std::vector<bool>(1) : find_local_ends(batch.get_destinations());
+  std::vector<bool> is_marked;
+  ValueBlock destinations{};
+  ValueBlock first_us{};
+  ValueBlock durations_us{};
+  for (uint32_t begin = 0; begin < batch.get_record_count(); begin += kBlockSize) {
+    const uint32_t count = std::min(kBlockSize, batch.get_record_count() - begin);
+    if (!tunnel_peers_.empty()) {
+      batch.get_column(BatchColumn::kDestinationIndex)
+          .read_range(begin, count, destinations.data());
+    }
+    if (!unrecorded_translations_.empty()) {
+      batch.get_column(BatchColumn::kFirstUs).read_range(begin, count, first_us.data());
+      batch.get_column(BatchColumn::kDurationUs).read_range(begin, count, durations_us.data());
+    }
+    for (uint32_t index = 0, row = begin; index < count; ++index, ++row) {
+      const auto last_us = static_cast<int64_t>(first_us[index] + durations_us[index]);
+      const size_t destination = std::min(destinations[index], is_destination_endpoint.size() - 1);
+      if ((last_us >= earliest_unrecorded_us_ || is_source_endpoint[batch.get_source_index(row)] ||
+           is_destination_endpoint[destination]) &&
+          may_match_record(batch.read_key(row).get_flow_key(), last_us)) {
+        is_marked.resize(batch.get_record_count());
+        is_marked[row] = true;
+      }
+    }
   }
+  return is_marked;
 }
 
 }  // namespace flowstitch::collector

@@ -2,10 +2,9 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
-#include "collector/merge/part_prover.h"
-#include "common/batch/batch_reader.h"
+#include "common/flow/record.h"
+#include "common/flow/translation.h"
 
 namespace flowstitch::collector {
 
@@ -17,12 +16,15 @@ inline constexpr TtlClass kSelfConflictingClass = 0;
 // The record may conflict with any other one of its flow.
 inline constexpr TtlClass kUnprovenClass = 1;
 
+// `ttl` is the union over the record's parts, in a batch that has TTLs.
+inline TtlClass classify_record(TtlRange ttl, const Context& context) {
+  if (!ttl.is_exact() || is_translation(context)) return kSelfConflictingClass;
+  return ttl.label != 0 || context.next == kDiscardHop ? kUnprovenClass : ttl.max;
+}
+
 // True only if PartProver finds all parts of two records in adjacent epochs disjoint.
 inline bool are_classes_disjoint(TtlClass first, TtlClass second) {
   return first == second && first > kUnprovenClass;
 }
-
-// By row.
-std::vector<TtlClass> compute_ttl_classes(const BatchReader& batch, const PartProver& prover);
 
 }  // namespace flowstitch::collector

@@ -88,7 +88,7 @@ int64_t Pipeline::run_due_task(Worker worker, const std::stop_token& stop) {
   const int64_t start_us = read_monotonic_us_();
   const auto [state, next] = select_task(worker, {start_us, wall_us});
   if (state == nullptr) return next.wait_us;
-  StepTask task = state->schedule.start_task(start_us, next.first);
+  StepTask task = state->schedule.start_task({start_us, wall_us}, next.first);
   task.stop = stop;
   lock.unlock();
   const StepResult result = try_run_task(*state, task);

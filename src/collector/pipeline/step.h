@@ -32,6 +32,7 @@ struct StepTask {
   Epoch first = 0;
   Epoch last = 0;
   int64_t unchanged_us = 0;  // Since the last arrival in these epochs or in the preceding one.
+  int64_t age_us = 0;        // Since the end of `last`, by the wall clock.
   std::stop_token stop;
 };
 
@@ -40,9 +41,11 @@ enum class StepResult { kDone, kRetry };
 struct Step {
   std::string name;  // Unique; a label of the metrics.
   Worker worker = Worker::kTotals;
-  Epoch epoch_count = 1;            // Of a task. Its first epoch is a multiple of this.
-  int64_t delay_us = 0;             // From the end of a task's last epoch until it is due.
-  int64_t debounce_us = 0;          // The least StepTask::unchanged_us.
+  Epoch epoch_count = 1;    // Of a task. Its first epoch is a multiple of this.
+  int64_t delay_us = 0;     // From the end of a task's last epoch until it is due.
+  int64_t debounce_us = 0;  // The least StepTask::unchanged_us.
+  // If set, the task is due debounce_us after the first arrival instead of the last.
+  bool runs_during_arrivals = false;
   size_t startup_count = SIZE_MAX;  // So many of the newest stored epochs get tasks after a start.
   bool needs_request = false;       // If set, only Pipeline::request_task adds a task.
   // If positive, the step runs at this interval, without epochs, and ignores arrivals. This is for

@@ -19,9 +19,12 @@ StepSchedule::StepSchedule(const Timing& timing, Step step)
 void StepSchedule::mark_outdated(int64_t now_us, Epoch epoch) {
   if (step_.interval_us > 0 || (step_.needs_request && !tasks_.contains(align_epoch(epoch))))
     return;
-  PendingTask& task = tasks_[align_epoch(epoch)];
-  task = {
-      .change_us = now_us, .due_us = now_us + step_.debounce_us, .is_requested = task.is_requested};
+  const auto [entry, is_new] = tasks_.try_emplace(align_epoch(epoch));
+  PendingTask& task = entry->second;
+  int64_t due_us = now_us + step_.debounce_us;
+  if (step_.runs_during_arrivals && !is_new && !task.is_started)
+    due_us = std::min(due_us, task.due_us);
+  task = {.change_us = now_us, .due_us = due_us, .is_requested = task.is_requested};
 }
 
 int64_t StepSchedule::request_task(int64_t now_us, Epoch epoch) {
@@ -48,10 +51,11 @@ std::optional<StepSchedule::NextTask> StepSchedule::find_next_task(const Pipelin
   return next;
 }
 
-StepTask StepSchedule::start_task(int64_t now_us, Epoch first) {
+StepTask StepSchedule::start_task(const PipelineTime& now, Epoch first) {
   PendingTask& task = tasks_.at(first);
   task.is_started = true;
-  return {first, first + step_.epoch_count - 1, now_us - task.change_us};
+  return {first, first + step_.epoch_count - 1, now.monotonic_us - task.change_us,
+          now.wall_us - timing_.get_start_us(first + step_.epoch_count)};
 }
 
 void StepSchedule::finish_task(int64_t now_us, Epoch first, StepResult result) {

@@ -36,7 +36,7 @@ class StepSchedule {
 
   // The newest task that is due, or else the one that is due soonest.
   std::optional<NextTask> find_next_task(const PipelineTime& now) const;
-  StepTask start_task(int64_t now_us, Epoch first);
+  StepTask start_task(const PipelineTime& now, Epoch first);
   void finish_task(int64_t now_us, Epoch first, StepResult result);
 
  private:

@@ -167,36 +167,95 @@ TEST_F(MergeServiceTest, SplitsALongPeriodIntoConsecutiveParts) {
   EXPECT_EQ(service_.split_period(5, INT64_MAX), expected);
 }
 
-TEST_F(MergeServiceTest, TheOverlayStepSkipsAnEpochWithoutBatchesAndMergesASettledOneSooner) {
-  int64_t now_us = 0;
-  Pipeline pipeline(kTiming, [&] { return now_us; });
-  const auto is_settled = [](const EpochSnapshot& snapshot) {
-    return is_epoch_settled(kTiming, snapshot, 1, [](RouterId, Epoch) { return true; });
-  };
-  pipeline.set_steps({make_overlay_step(service_, store_, kTiming, is_settled)}, store_,
-                     [] { return kTiming.get_end_us(kEpoch); });
-  const auto is_merged_after = [&](int64_t duration_ms) {
-    now_us += duration_ms * kMillisecondUs;
-    while (pipeline.run_due_task(Worker::kMerge) == 0) continue;
+class OverlayStepTest : public MergeServiceTest {
+ protected:
+  OverlayStepTest() {
+    const auto is_settled = [](const EpochSnapshot& snapshot) {
+      return is_epoch_settled(kTiming, snapshot, 1, [](RouterId, Epoch) { return true; });
+    };
+    pipeline_.set_steps({make_overlay_step(service_, store_, kTiming, is_settled)}, store_,
+                        [this] { return wall_us_; });
+  }
+
+  bool is_merged_after(int64_t duration_ms) {
+    now_us_ += duration_ms * kMillisecondUs;
+    while (pipeline_.run_due_task(Worker::kMerge) == 0) continue;
     return read_status().flow_count.has_value();
-  };
+  }
+
+  // It names a batch of router 0.
+  void save_manifest() {
+    pb::Manifest manifest;
+    manifest.set_format_version(2);
+    manifest.add_batches();
+    manifest.mutable_measurement()->set_end_us(kTiming.get_end_us(kEpoch));
+    store_.write_quorum(
+        {{kEpoch, ObjectKind::kManifest}, SharedBytes(manifest.SerializeAsString())});
+  }
+
+  int64_t now_us_ = 0;
+  int64_t wall_us_ = kTiming.get_end_us(kEpoch);
+  Pipeline pipeline_{kTiming, [this] { return now_us_; }};
+};
+
+TEST_F(OverlayStepTest, SkipsAnEpochWithoutBatchesAndMergesACompleteOneSooner) {
   store_.write_quorum({{kEpoch, ObjectKind::kVersion}});
-  pipeline.mark_outdated(kEpoch);
+  pipeline_.mark_outdated(kEpoch);
   EXPECT_FALSE(is_merged_after(5000));
 
-  save_packet(0, 10, 100);
-  pipeline.mark_outdated(kEpoch);
+  save_packet(1, 10, 100);
+  pipeline_.mark_outdated(kEpoch);
   EXPECT_FALSE(is_merged_after(100));
   EXPECT_TRUE(is_merged_after(100));
 
-  pb::Manifest manifest;
-  manifest.set_format_version(2);
-  manifest.mutable_measurement()->set_end_us(kTiming.get_end_us(kEpoch));
-  store_.write_quorum({{kEpoch, ObjectKind::kManifest}, SharedBytes(manifest.SerializeAsString())});
-  save_packet(1, 20, 100);
-  pipeline.mark_outdated(kEpoch);
-  EXPECT_FALSE(is_merged_after(99));
-  EXPECT_TRUE(is_merged_after(1));
+  save_manifest();
+  pipeline_.mark_outdated(kEpoch);
+  EXPECT_FALSE(is_merged_after(20)) << "the manifest names a missing batch";
+  save_packet(0, 20, 100);
+  pipeline_.mark_outdated(kEpoch);
+  EXPECT_TRUE(is_merged_after(20));
+  EXPECT_TRUE(std::filesystem::exists(get_overlay_path()));
+}
+
+TEST_F(OverlayStepTest, MergesAnEarlierEpochOnlyAfterAPause) {
+  wall_us_ += kTiming.epoch_us;
+  save_manifest();
+  save_packet(0, 20, 100);
+  pipeline_.mark_outdated(kEpoch);
+  EXPECT_FALSE(is_merged_after(100));
+  EXPECT_TRUE(is_merged_after(100));
+}
+
+// The batches become corrupt, which a merge would notice.
+TEST_F(OverlayStepTest, ReadsABatchOnArrivalAndNotAgainUnlessItSharesAFlow) {
+  const auto corrupt_batch = [&](Epoch epoch) {
+    const StoredObject batch = store_.read_local(epoch)->objects.at(0);
+    std::string flipped(batch.content.view());
+    flipped[flipped.size() / 3] ^= 1;
+    store_.write_quorum({batch.id, SharedBytes(flipped)});
+  };
+  const auto save_flow = [&](Epoch epoch, RouterId router, uint32_t flow_index) {
+    const int64_t time_us = kTiming.get_start_us(epoch);
+    save_batches(store_, {.epoch = epoch},
+                 {{.key = make_flow_key(flow_index),
+                   .context = {.router = router},
+                   .parts = {{{1, 100, time_us, time_us}, {60, 60}}}}});
+    pipeline_.mark_outdated(epoch);
+  };
+  save_flow(kEpoch, 0, 1);
+  for (RouterId router = 1; router < 4; ++router) {
+    EXPECT_FALSE(is_merged_after(10));
+    save_flow(kEpoch, router, 2);
+  }
+  corrupt_batch(kEpoch);
+  EXPECT_TRUE(is_merged_after(200));
+  EXPECT_EQ(read_status().flow_count, 2);
+
+  wall_us_ += kTiming.epoch_us;
+  save_flow(kEpoch + 1, 0, 3);
+  is_merged_after(200);
+  EXPECT_EQ(service_.read_statuses(kEpoch + 1, kEpoch + 1).at(0).flow_count, 1);
+  EXPECT_TRUE(store_.get_corrupt_ids().empty());
 }
 
 }  // namespace

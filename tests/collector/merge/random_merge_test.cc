@@ -1,11 +1,15 @@
 // Sends packets on random walks past routers with skewed clocks and changing ranges, then compares
 // merge with the packets that were sent.
 #include <gtest/gtest.h>
+#include <xxhash.h>
 
 #include <random>
 #include <set>
 
 #include "collector/merge/epoch_merger.h"
+#include "common/flow/discard_bucket.h"
+#include "common/flow/translation.h"
+#include "common/protocol/translated_prefixes.h"
 #include "tests/collector/merge/merged_rows.h"
 #include "tests/support/memory_object_store.h"
 #include "tests/support/record_builder.h"
@@ -46,10 +50,52 @@ class RandomNetwork {
     }
   }
 
+  // Adds manifests and translation records, whose statements need not be true of the packets.
+  void add_random_evidence() {
+    const std::vector<EpochDigest> epochs = store.list_local_epochs(0, INT64_MAX);
+    for (const EpochDigest& entry : epochs) {
+      for (RouterId router = 0; router < kRouterCount; ++router) {
+        if (draw_integer(5) > 0) save_manifest(entry.epoch, router);
+        std::vector<FlowRecord> translations = batches_[{entry.epoch, router}];
+        std::erase_if(translations, [&](const FlowRecord&) { return draw_integer(20) > 0; });
+        for (FlowRecord& record : translations)
+          record.context = {kTranslationHop, router, draw_integer(2) ? kNoRouter : kDiscardHop};
+        save_batches(store, {.epoch = entry.epoch, .sequence = 1}, translations);
+      }
+    }
+  }
+
   MemoryObjectStore store;
 
  private:
   int64_t draw_integer(int64_t limit) { return static_cast<int64_t>(random_() % limit); }
+
+  void save_manifest(Epoch epoch, RouterId router) {
+    pb::Manifest manifest;
+    manifest.set_format_version(2);
+    manifest.set_retained_share(1);
+    manifest.add_versions()->set_end_us(kShortTiming.get_end_us(epoch));
+    manifest.add_batches();
+    manifest.mutable_discards()->set_includes_previous_epoch(draw_integer(2) == 0);
+    TranslatedPrefixes prefixes;
+    prefixes.set_raises_ttls(draw_integer(30) == 0);
+    const bool has_translations = draw_integer(6) == 0;
+    for (uint32_t index = 0; index < kFlowCount; ++index) {
+      const FlowKey key = make_flow_key(index * 97);
+      FlowKey received = key;
+      received.dst_addr[0] ^= 1;
+      if (has_translations && draw_integer(3) == 0) prefixes.add_translation(received, key);
+      if (draw_integer(1000) == 0) prefixes.add_tunnel_peer(key);
+      if (draw_integer(3) == 0)
+        manifest.mutable_discards()->add_uncertain_buckets(compute_discard_bucket(key));
+    }
+    if (!prefixes.is_empty()) {
+      *manifest.mutable_key_changes()->add_translators() =
+          prefixes.encode_prefixes(static_cast<RouterId>(draw_integer(kRouterCount)));
+    }
+    store.write_quorum(
+        {{epoch, ObjectKind::kManifest, router}, SharedBytes(manifest.SerializeAsString())});
+  }
 
   // Packet `index` has 2^index bytes, so a sum of bytes shows whether a packet is in it twice.
   void send_flow(const FlowKey& key) {
@@ -148,7 +194,8 @@ void check_records(const FlowRow& flow, const std::vector<FlowRow>& all_records)
 void check_epoch(RandomNetwork& network, Epoch epoch, std::map<FlowKey, Counters>& totals) {
   const MergeInput input{network.store.read_local(epoch), network.store.read_local(epoch - 1)};
   const std::string overlay = merge_epoch(input, kShortTiming, {});
-  ASSERT_TRUE(overlay == merge_epoch(input, kShortTiming, {}, {{3}, 32}))
+  ASSERT_TRUE(overlay == merge_epoch(input, kShortTiming, {},
+                                     {{3}, /*partition_size=*/1, /*max_loaded_count=*/32}))
       << "the options changed the result";
 
   const MergedEpoch merged(input, SharedBytes(overlay));
@@ -157,11 +204,14 @@ void check_epoch(RandomNetwork& network, Epoch epoch, std::map<FlowKey, Counters
   std::set<FlowKey> unseen_keys;
   for (const FlowRow& record : records) unseen_keys.insert(record.key);
   ASSERT_EQ(unseen_keys.size(), merged.get_flow_count());
+  uint64_t byte_count = 0;
   for (const FlowRow& flow : read_rows(merged, RowKind::kFlows)) {
     ASSERT_EQ(unseen_keys.erase(flow.key), 1);
     check_records(flow, records);
     add_counters(flow.counters, totals[flow.key]);
+    byte_count += flow.counters.bytes;
   }
+  EXPECT_EQ(merged.get_byte_count(), byte_count);
   EXPECT_TRUE(unseen_keys.empty());
 }
 
@@ -177,6 +227,56 @@ TEST(RandomMergeTest, CountsNoPacketTwiceOnAnyWalk) {
         std::ranges::count_if(totals, [](const auto& entry) { return entry.second.packets > 1; }),
         kFlowCount / 4);
     for (const auto& [key, total] : totals) ASSERT_EQ(std::popcount(total.bytes), total.packets);
+  }
+}
+
+// A revision names one result in every release. The digest is from a merger without KeyJoiner's
+// time proofs, which read all records of a flow unless their TTLs were equal.
+TEST(RandomMergeTest, GivesTheOverlaysOfEarlierReleases) {
+  uint64_t digest = 0;
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    RandomNetwork network(seed);
+    network.add_random_evidence();
+    for (Epoch epoch = kFirstEpoch; epoch < kFirstEpoch + kEpochCount; ++epoch) {
+      const MergeInput input{network.store.read_local(epoch), network.store.read_local(epoch - 1)};
+      const std::string overlay = merge_epoch(input, kShortTiming, {});
+      const SectionReader sections(overlay, kOverlayFormat);
+      for (size_t index = 0; index < sections.get_section_count(); ++index) {
+        std::string_view section = sections.read_section(index);
+        if (index == kOverlayHeaderSection) section = section.substr(0, sizeof(OverlayHeader));
+        digest = XXH3_64bits_withSeed(section.data(), section.size(), digest);
+      }
+    }
+  }
+  EXPECT_EQ(digest, 15273018050882732417U);
+}
+
+MergeInput make_input(Epoch epoch, std::vector<StoredObject> objects) {
+  std::ranges::sort(objects, {}, &StoredObject::id);
+  const auto first = std::ranges::partition_point(
+      objects, [&](const StoredObject& object) { return object.id.epoch < epoch; });
+  return {std::make_shared<EpochSnapshot>(EpochSnapshot{epoch, 0, {first, objects.end()}}),
+          std::make_shared<EpochSnapshot>(EpochSnapshot{epoch - 1, 0, {objects.begin(), first}})};
+}
+
+TEST(RandomMergeTest, GivesTheSameOverlayInAnyOrderOfArrival) {
+  constexpr Epoch kMergedEpoch = kFirstEpoch + 1;
+  for (uint64_t seed = 0; seed < 40 && !HasFailure(); ++seed) {
+    RandomNetwork network(seed);
+    network.add_random_evidence();
+    std::vector<StoredObject> objects = network.store.read_local(kMergedEpoch)->objects;
+    std::ranges::copy(network.store.read_local(kMergedEpoch - 1)->objects,
+                      std::back_inserter(objects));
+    std::mt19937_64 random(seed);
+    std::ranges::shuffle(objects, random);
+    EpochMerger merger(kMergedEpoch, kShortTiming, {});
+    for (int count = 1; count <= std::ssize(objects); ++count) {
+      // A request may have pinned an earlier snapshot.
+      const int end = random() % 8 == 0 ? count / 2 : count;
+      const MergeInput input = make_input(kMergedEpoch, {objects.begin(), objects.begin() + end});
+      ASSERT_TRUE(merger.merge_objects(input, {}) == merge_epoch(input, kShortTiming, {}))
+          << "seed " << seed << " with " << end << " objects";
+    }
   }
 }
 

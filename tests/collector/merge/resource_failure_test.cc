@@ -1,5 +1,4 @@
 // Merges and scans whose memory runs out, or whose files become unreadable.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <cstdlib>
@@ -77,12 +76,10 @@ TEST_F(ResourceFailureTest, MergeSurvivesTheTruncationOfABatchThatItHasLoaded) {
               "");
 }
 
-// Open: copies of so large an epoch could make the merge exceed the memory limit.
 TEST_F(ResourceFailureTest, LargeMergeSurvivesTheTruncationOfABatchThatItHasLoaded) {
   const std::string path = map_batch();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EXIT(merge_truncated_batch_and_exit(path, /*limit_factor=*/15),
-                                      testing::ExitedWithCode(0), ""),
-                          "Death test");
+  EXPECT_EXIT(merge_truncated_batch_and_exit(path, /*limit_factor=*/15), testing::ExitedWithCode(0),
+              "");
 }
 
 TEST_F(ResourceFailureTest, ScanSurvivesTheTruncationOfItsBatch) {

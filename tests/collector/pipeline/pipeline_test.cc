@@ -50,6 +50,19 @@ TEST_F(PipelineTest, DebouncesArrivalsAndRevisesTheNextEpochFirst) {
   EXPECT_EQ(run_after(100 * kTiming.epoch_us), Epochs{});
 }
 
+TEST_F(PipelineTest, ArrivalsDoNotPostponeAStepThatRunsDuringThem) {
+  set_step({.debounce_us = 100, .runs_during_arrivals = true});
+  pipeline_.mark_outdated(kEpoch - 1);
+  EXPECT_EQ(run_after(99), Epochs{});
+  pipeline_.mark_outdated(kEpoch - 1);
+  handle_task_ = [&] {
+    pipeline_.mark_outdated(kEpoch - 1);
+    return StepResult::kDone;
+  };
+  EXPECT_EQ(run_after(1), Epochs{kEpoch - 1});
+  EXPECT_EQ(pipeline_.run_due_task(Worker::kTotals), 100);
+}
+
 TEST_F(PipelineTest, RunsOneTaskPerRangeAfterItsEndAndDelay) {
   set_step({.epoch_count = 60, .delay_us = 7});
   for (const Epoch offset : {3, 40}) pipeline_.mark_outdated(kEpoch + offset);
