@@ -23,6 +23,8 @@ A link event got its version after 15 s in the median. By the report's estimate,
 1. Do the testbed's commands for several hosts work with real host names, clocks and round trips? Four small hosts answer that.
 2. Do all five promises hold at the design target, and where does an epoch's close spend its time once the report and the controller are redesigned?
    The routers' tables and encoders alone exceed one machine of 32 cores, so this needs the 36 hosts above.
+3. With streamed uploads and a merge on arrival, how far is the close from what plain TCP needs on the same hosts, when every table is full? Are a flood's bystanders spared
+   there, and how soon does `watch` alert with 1,000 routers? The same 36 hosts answer that.
 
 ## Method
 

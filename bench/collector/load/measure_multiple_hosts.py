@@ -15,7 +15,6 @@ from pathlib import Path
 
 from collectors import PROGRAM, measure_command
 
-FLOWS_PER_ROUTER = 165_000
 RECORD_BUDGET = 150_000
 LINK_CHANGES_PER_SECOND = 80 / 300
 PARTITION_LEAD_SECONDS = 4  # Before the end of an epoch.
@@ -35,9 +34,9 @@ def prepare_directory(arguments: argparse.Namespace) -> None:
     options = {
         "family": arguments.family,
         "routers": arguments.routers,
-        "flows": round(FLOWS_PER_ROUTER * arguments.routers * scale),
+        "flows": round(arguments.flows_per_router * arguments.routers * scale),
         "budget": round(RECORD_BUDGET * scale),
-        "skew": 1,
+        "skew": arguments.skew,
         "packets-per-flow": 2,
         "epochs": arguments.epochs,
         "epoch-seconds": arguments.epoch_seconds,
@@ -99,6 +98,9 @@ def main() -> None:
     prepare.add_argument("--hosts", type=Path, required=True, help="table of host,site,roles")
     prepare.add_argument("--family", default="hierarchy")
     prepare.add_argument("--routers", type=int, default=1000)
+    # With a skew of 1, a quarter of the table space lies on no path that needs it.
+    prepare.add_argument("--skew", type=float, default=0.3, help="the default fills every table")
+    prepare.add_argument("--flows-per-router", type=int, default=185_000)
     prepare.add_argument("--flow-scale", type=float, default=1, help="of flows and budgets")
     prepare.add_argument("--epochs", type=int, default=5)
     prepare.add_argument("--epoch-seconds", type=int, default=60)
