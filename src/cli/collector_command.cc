@@ -28,12 +28,7 @@ void add_role_options(CLI::App& command, collector::CollectorNodeOptions& option
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
       ->check(CLI::PositiveNumber)
       ->capture_default_str();
-  command
-      .add_option("--index-size-ratio", options.address_index.size_ratio,
-                  "Size of new address indexes relative to the flows. A larger one speeds up "
-                  "searches for frequent addresses")
-      ->check(CLI::Range(0.0, 2.0))
-      ->capture_default_str();
+  command.add_option("--index-size-ratio")->group("");  // Ignored. Units of 0.6.0 may have it.
 }
 
 namespace {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <mutex>
 
@@ -74,6 +75,18 @@ class MemoryObjectStore final : public ObjectStore {
     return path;
   }
 
+  std::vector<std::string> list_saved_runs(Epoch first, Epoch last) override {
+    std::vector<std::string> paths;
+    for (const auto& [path, epochs] : saved_runs) {
+      if (first <= epochs.second && epochs.first <= last) paths.push_back(path);
+    }
+    return paths;
+  }
+
+  bool repair_run_page(const std::string& path, uint64_t page_index) override {
+    return repair_page && repair_page(path, page_index);
+  }
+
   // Deletes an epoch, as retention does.
   void remove_epoch(Epoch epoch) {
     const std::scoped_lock lock(mutex_);
@@ -81,6 +94,9 @@ class MemoryObjectStore final : public ObjectStore {
   }
 
   const std::vector<ObjectId>& get_corrupt_ids() const { return corrupt_ids_; }
+
+  std::map<std::string, std::pair<Epoch, Epoch>> saved_runs;  // The first and last epoch by path.
+  std::function<bool(const std::string& path, uint64_t page_index)> repair_page;
 
  private:
   Epoch first_served_epoch_ = kFirstTimedEpoch;

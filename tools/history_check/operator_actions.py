@@ -18,7 +18,7 @@ STEP_FILE_NAME = "clock-step-us"
 STEP_LEAD_SECONDS = 0.5  # The clock steps this long before the node's restart.
 MAX_FAULT_LAG_US = 1_000_000
 REPAIR_THREAD_COUNT = 4
-INDEX_PATTERNS = ("*address.index", "*.rollup")
+INDEX_PATTERNS = ("*flows.run", "*.rollup")
 
 
 class Operator:

@@ -81,7 +81,7 @@ def wait_for_derived_data(history: StoredHistory) -> float:
     # Later blocks may not have ended.
     blocks = range(history.first_epoch | BLOCK_EPOCH_COUNT - 1, end_epoch, BLOCK_EPOCH_COUNT)
     names = [f"{epoch}/cache/coverage-block" for epoch in blocks]
-    for kind in ("address.index", "flow.rollup", "traffic.rollup"):
+    for kind in ("flows.run", "address.rollup", "flow.rollup", "traffic.rollup"):
         names += [f"{epoch}/cache/hour.{kind}" for epoch in hours]
     for name in names:
         while not (collectors.get_data_directory(0) / "epochs" / name).exists():

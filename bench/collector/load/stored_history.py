@@ -54,7 +54,6 @@ def add_history_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--records", type=int, default=30_000, help="per router and epoch")
     parser.add_argument("--epochs", type=int, default=EPOCHS_PER_HOUR)
     parser.add_argument("--round-trip-ms", type=float, help="between the replicas; needs root")
-    parser.add_argument("--index-size-ratio", help="of the indexes that do not exist yet")
     parser.add_argument("--seed", type=int, default=1)
 
 
@@ -62,7 +61,6 @@ def add_history_options(parser: argparse.ArgumentParser) -> None:
 class StoredHistory:
     collectors: Collectors
     sites: DistantSites | None
-    index_size_ratio: str | None
     seed: int
     first_epoch: int
     epoch_count: int
@@ -85,8 +83,6 @@ class StoredHistory:
     def run_replicas(self) -> Iterator[None]:
         """Scrubbing is slowed, so that the disk reads are those of the requests."""
         options = ["--scrub-bytes-per-second", 1, "--retention-days", 30]
-        if self.index_size_ratio:
-            options += ["--index-size-ratio", self.index_size_ratio]
         with ExitStack() as stack:
             for index in reversed(range(REPLICA_COUNT)):
                 launcher = self.sites.get_launcher(index) if self.sites else []
@@ -132,4 +128,4 @@ def open_history(arguments: argparse.Namespace) -> StoredHistory:
             subprocess.run(["cp", "-al", source, collectors.get_data_directory(index)], check=True)
         description_path.write_text(json.dumps(workload | answers))
     description = json.loads(description_path.read_text())
-    return StoredHistory(collectors, sites, arguments.index_size_ratio, **description)
+    return StoredHistory(collectors, sites, **description)

@@ -34,7 +34,6 @@ GroupTotals decode_group_totals(std::string_view value);
 
 // The first byte of a key. The values are stored. Tables 5 to 8 lie in the flow rollup.
 enum class TableId : uint8_t {
-  kPostings = 0,
   kSources = 1,
   kSourceBounds = 2,  // By bucket, an upper bound on each total of any of its addresses.
   kDestinations = 3,
@@ -43,7 +42,6 @@ enum class TableId : uint8_t {
   kSourcePorts = 6,
   kDestinationPorts = 7,
   kContexts = 8,
-  kRevisions = 9,  // By epoch, the merge revision whose batches the postings name.
 };
 
 inline TableId get_table_id(const SortKey& key) { return static_cast<TableId>(key.high >> 56); }

@@ -22,10 +22,18 @@ std::string prepare_index_path(const IndexBuilder& builder, const IndexLocation&
   return location.get_path(builder.store);
 }
 
+void remove_obsolete_file(const IndexBuilder& builder, IndexLocation location) {
+  if (builder.kind.obsolete_name == nullptr) return;
+  location.name.replace(location.name.find(builder.kind.name), std::string::npos,
+                        builder.kind.obsolete_name);
+  unlink(location.get_path(builder.store).c_str());
+}
+
 void ensure_epoch_file(const IndexBuilder& builder, const EpochIdentity& identity,
                        const std::stop_token& stop) {
   const IndexLocation location = locate_epoch_file(builder.kind, identity.epoch);
   if (is_index_current(builder, location, {&identity, 1})) return;
+  remove_obsolete_file(builder, location);
   builder.write_epoch_file({builder.epoch_us, {identity}, builder.timing_bounds},
                            prepare_index_path(builder, location), stop);
   prepare_index_path(builder, location);
@@ -50,6 +58,7 @@ void IndexBuilder::update_hour(std::span<const EpochIdentity> epochs,
   };
   const IndexLocation location = locate_hour_file(kind, epochs.front().epoch);
   if (!is_index_current(*this, location, epochs)) {
+    remove_obsolete_file(*this, location);
     std::vector<IndexFile> inputs;
     for (const EpochIdentity& identity : epochs) {
       ensure_epoch_file(*this, identity, stop);

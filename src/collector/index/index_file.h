@@ -26,7 +26,8 @@ struct IndexKind {
   // Appends the value of a key that has `values` in several files, in the order of those files.
   void (*combine_values)(const SortKey& key, std::span<const std::string_view> values,
                          std::string& output) = nullptr;
-  bool keeps_epoch_files = true;  // Whether they stay once the hour's file exists.
+  bool keeps_epoch_files = true;        // Whether they stay once the hour's file exists.
+  const char* obsolete_name = nullptr;  // Of an earlier release's files that these replace.
 };
 
 struct IndexMetadata {

@@ -8,17 +8,20 @@ namespace flowstitch::collector {
 
 std::vector<Step> make_index_steps(ObjectStore& store, const Timing& timing,
                                    const SettlementTest& is_settled,
-                                   const std::vector<IndexBuilder>& builders) {
-  const auto update_files = [&store, builders](const StepTask& task) {
+                                   const std::vector<IndexBuilder>& builders,
+                                   const RunBuilder& runs) {
+  const auto update_files = [&store, builders, runs](const StepTask& task) {
     // The predecessor of the oldest served epoch is not listed, so that epoch has no identity.
     const Epoch first = std::max(task.first, store.get_first_served_epoch() + 1);
     const std::vector<EpochIdentity> epochs =
         list_epoch_identities(store.list_local_epochs(first - 1, task.last), first);
     const bool is_whole_hour = task.last + 1 - first == kEpochsPerHour;
-    for (const IndexBuilder& builder : builders) {
+    const auto run_builder = [&](const auto& builder) {
       for (const EpochIdentity& identity : epochs) builder.update_epoch(identity, task.stop);
       if (is_whole_hour && !epochs.empty()) builder.update_hour(epochs, task.stop);
-    }
+    };
+    std::ranges::for_each(builders, run_builder);
+    run_builder(runs);  // Last, because the batches may be deleted once the hour's run exists.
     return StepResult::kDone;
   };
   const int64_t debounce_us = timing.epoch_us / 4;

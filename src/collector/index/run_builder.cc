@@ -4,6 +4,7 @@
 
 #include "collector/index/partial_file.h"
 #include "collector/merge/merged_batch.h"
+#include "common/base/memory_limit.h"
 #include "common/protocol/format_versions.h"
 
 namespace flowstitch::collector {
@@ -52,6 +53,11 @@ bool has_hour_run(const RunBuilder& builder, std::span<const OpenRun> runs,
 }
 
 }  // namespace
+
+RunWriterOptions get_default_run_options() {
+  return {{(get_usable_core_count(8) + 1) / 2},
+          std::min<size_t>(size_t{1} << 30, read_memory_limit_bytes() / 8)};
+}
 
 EpochRows describe_epoch_rows(const MergedEpoch& epoch, const Timing& timing) {
   const auto& objects = epoch.get_snapshot().objects;

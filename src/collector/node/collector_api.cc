@@ -20,7 +20,6 @@
 #include "collector/query/query_routes.h"
 #include "collector/top/top_routes.h"
 #include "common/api/openapi.h"
-#include "common/base/memory_limit.h"
 #include "common/base/parallel.h"
 
 namespace flowstitch::collector {
@@ -47,9 +46,8 @@ CoverageConfig make_coverage_config(const Deployment& deployment, uint16_t shard
           .is_edge_router = is_edge_router};
 }
 
-std::vector<IndexBuilder> make_index_builders(const ApiContext& context,
-                                              MergeService& merge_service,
-                                              AddressIndexOptions options) {
+std::vector<Step> make_derived_file_steps(const ApiContext& context, MergeService& merge_service,
+                                          const SettlementTest& is_settled) {
   const auto open_epoch = [&](const EpochIdentity& identity) {
     const auto epochs = merge_service.read_epochs(identity.epoch, identity.epoch);
     if (!epochs.empty() && epochs[0]->get_identity() == identity) return epochs[0];
@@ -60,12 +58,11 @@ std::vector<IndexBuilder> make_index_builders(const ApiContext& context,
     if (snapshot->digest == identity.digest) return snapshot;
     throw UnavailableError("epoch {} has changed", identity.epoch);
   };
-  options.run_memory_bytes =
-      std::min<size_t>(options.run_memory_bytes, read_memory_limit_bytes() / 8);
-  auto builders =
-      make_flow_index_builders(context.store, context.deployment.timing, open_epoch, options);
+  const RunBuilder runs{context.store, context.deployment.timing, open_epoch,
+                        get_default_run_options()};
+  auto builders = make_flow_index_builders(runs);
   builders.push_back(make_traffic_rollup_builder(context.deployment, context.store, read_snapshot));
-  return builders;
+  return make_index_steps(context.store, runs.timing, is_settled, builders, runs);
 }
 
 class CollectorApi final : public ApiServices {
@@ -103,7 +100,7 @@ class CollectorApi final : public ApiServices {
       record_phase(pb::PhaseTime::MERGED, epoch, /*is_complete=*/false);
     });
     reports_.set_report_handler(std::bind_front(environment.record_phase, pb::PhaseTime::REPORTED));
-    pipeline_.set_steps(make_steps(environment), store_, context_.get_time_us);
+    pipeline_.set_steps(make_steps(), store_, context_.get_time_us);
     pipeline_threads_.emplace(pipeline_);
   }
 
@@ -118,7 +115,7 @@ class CollectorApi final : public ApiServices {
   void stop_background_work() override { pipeline_threads_.reset(); }
 
  private:
-  std::vector<Step> make_steps(const ApiEnvironment& environment) {
+  std::vector<Step> make_steps() {
     const Timing& timing = deployment_.timing;
     const SettlementTest is_settled =
         std::bind_front(&CoverageConfig::is_epoch_settled,
@@ -128,9 +125,7 @@ class CollectorApi final : public ApiServices {
                                make_batch_check_step(context_, periods_, retention_monitor_),
                                billing_.make_totals_step()};
     for (const auto& group : {coverage_steps_.make_steps(),
-                              make_index_steps(store_, timing, is_settled,
-                                               make_index_builders(context_, merge_service_,
-                                                                   environment.address_index))}) {
+                              make_derived_file_steps(context_, merge_service_, is_settled)}) {
       steps.insert(steps.end(), group.begin(), group.end());
     }
     return steps;

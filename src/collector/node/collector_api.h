@@ -4,7 +4,6 @@
 #include <memory>
 
 #include "collector/api/status_routes.h"
-#include "collector/index/address_index.h"
 #include "collector/pipeline/arrival_notifier.h"
 #include "collector/pipeline/step.h"
 #include "collector/top/top_subscriber.h"
@@ -25,7 +24,6 @@ struct ApiEnvironment {
   RevisionServer& revisions;
   std::function<ReplicaHealth()> get_replica_health;
   const ClockAgreement& clock_agreement;
-  AddressIndexOptions address_index;
   const Timeline& timeline;
   TopSubscriber& top_subscriber;
   std::function<void(Phase, Epoch, bool is_complete)> record_phase;  // Thread-safe. See PhaseTimer.

@@ -123,8 +123,7 @@ void run_collector(const CollectorNodeOptions& options) {
       loaded,
       ApiEnvironment{options.index, runtime, dated_store, misdated_store, arrivals, versions,
                      revisions, std::bind_front(read_health, std::cref(replica), std::cref(disk)),
-                     clock.get_agreement(), options.address_index, timeline, top_subscriber,
-                     record_phase});
+                     clock.get_agreement(), timeline, top_subscriber, record_phase});
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     // The replica refuses reads once a shard that it lacks is in use, which protects the services.
     if (!api->apply_deployment(next)) return false;

@@ -1,7 +1,6 @@
 // Assembles a collector process.
 #pragma once
 
-#include "collector/index/address_index.h"
 #include "collector/replication/maintenance.h"
 #include "common/net/node_options.h"
 
@@ -11,7 +10,6 @@ struct CollectorNodeOptions {
   NodeOptions node;
   uint16_t index = 0;
   MaintenanceOptions maintenance;
-  AddressIndexOptions address_index;
 };
 
 // Returns after SIGINT or SIGTERM.

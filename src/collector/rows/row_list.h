@@ -6,7 +6,7 @@
 
 namespace flowstitch::collector {
 
-// Presents decoded rows, such as the copies in an address index, so that they are filtered and
+// Presents decoded rows, so that they are filtered and
 // grouped like stored ones.
 class RowList final : public RowChunk {
  public:

@@ -12,6 +12,7 @@ namespace {
 // A task starts the reads of all its stripes before it decodes one, so the disk works on many.
 constexpr size_t kTaskStripeCount = 8;
 constexpr uint64_t kSampledStripeCount = 16;
+constexpr uint64_t kBlocksPerPortMatch = 4;  // An assumption for SearchPlan.
 // A group that the handler reads in at least one of this many blocks is read for all.
 constexpr uint64_t kPrefetchBlockRatio = 4;
 
@@ -252,26 +253,27 @@ RunOrder RunSearch::choose_scan_order(const Run& run) const {
              : RunOrder::kByServer;
 }
 
-std::vector<SearchTask> RunSearch::plan_tasks(const Run& run) const {
-  std::vector<SearchTask> tasks;
+SearchPlan RunSearch::plan_search(const Run& run) const {
   if (bounds_.addresses) {
-    uint64_t row_count = 0;  // A lower bound.
+    SearchPlan plan;
     for (const RunOrder order : {RunOrder::kByServer, RunOrder::kByClient}) {
       std::vector<StripeEntry> stripes;
       for (const StripeMatch& match : run.find_stripes(order, *bounds_.addresses)) {
         stripes.push_back(match.entry);
-        row_count += match.is_inside_range ? match.entry.row_count : 0;
+        plan.estimated_row_count += match.is_inside_range ? match.entry.row_count : 0;
       }
-      add_search_tasks(order, /*is_by_address=*/true, stripes, tasks);
+      add_search_tasks(order, /*is_by_address=*/true, stripes, plan.tasks);
     }
     const bool is_large = bounds_.min_bytes >= kLargeFlowBytes;
-    if (row_count <= run.get_row_count(is_large ? RunOrder::kLargeFlows : RunOrder::kByServer))
-      return tasks;
-    tasks.clear();
+    if (plan.estimated_row_count <=
+        run.get_row_count(is_large ? RunOrder::kLargeFlows : RunOrder::kByServer))
+      return plan;
   }
   const RunOrder order = choose_scan_order(run);
-  add_search_tasks(order, /*is_by_address=*/false, run.list_stripes(order), tasks);
-  return tasks;
+  SearchPlan plan{.estimated_row_count =
+                      run.get_row_count(order) / (bounds_.ports ? kBlocksPerPortMatch : 1)};
+  add_search_tasks(order, /*is_by_address=*/false, run.list_stripes(order), plan.tasks);
+  return plan;
 }
 
 void RunSearch::run_task(const Run& run, std::span<const Epoch> epochs, const SearchTask& task,
@@ -282,7 +284,7 @@ void RunSearch::run_task(const Run& run, std::span<const Epoch> epochs, const Se
 void scan_run(const Run& run, std::span<const Epoch> epochs, RowKind kind,
               const ChunkHandler& handle_chunk) {
   RunSearch search({kind});
-  for (const SearchTask& task : search.plan_tasks(run))
+  for (const SearchTask& task : search.plan_search(run).tasks)
     search.run_task(run, epochs, task, handle_chunk);
 }
 

@@ -29,6 +29,11 @@ struct SearchTask {
   std::vector<StripeEntry> stripes;
 };
 
+struct SearchPlan {
+  std::vector<SearchTask> tasks;     // Together they have each row of interest once.
+  uint64_t estimated_row_count = 0;  // That they decode. Single addresses count as 0.
+};
+
 using ChunkHandler = std::function<void(RowChunk& chunk)>;
 
 // One search of any number of runs. It learns which columns the handler reads, and prefetches
@@ -37,8 +42,7 @@ class RunSearch {
  public:
   explicit RunSearch(RowBounds bounds) : bounds_(std::move(bounds)) {}
 
-  // The tasks together have each row of interest once.
-  std::vector<SearchTask> plan_tasks(const Run& run) const;
+  SearchPlan plan_search(const Run& run) const;
   // Passes on the task's rows of `epochs`. With `splits_epochs`, each chunk has only one epoch.
   void run_task(const Run& run, std::span<const Epoch> epochs, const SearchTask& task,
                 const ChunkHandler& handle_chunk, bool splits_epochs = false);

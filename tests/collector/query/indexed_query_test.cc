@@ -8,6 +8,7 @@
 #include <set>
 #include <sstream>
 
+#include "common/base/file.h"
 #include "common/batch/address_range.h"
 #include "tests/collector/query/sharded_api.h"
 #include "tests/support/epoch_inputs.h"
@@ -44,7 +45,9 @@ class IndexedQueryTest : public testing::Test {
                             static_cast<RouterId>(index % 2),
                             index % 7 == 0 ? kDiscardHop : RouterId{1}};
       records.push_back(make_single_part_record(
-          key, context, {1 + random_() % 50, 100 + random_() % 100'000, time_us, time_us + 9},
+          key, context,
+          {1 + random_() % 50, 100 + random_() % (index % 50 == 0 ? 20'000'000 : 100'000), time_us,
+           time_us + 9},
           random_()));
       if (random_() % 5 >= 2) continue;
       const int64_t second_us = time_us + (index % 2 == 0 ? kSecondUs : 0);
@@ -127,6 +130,46 @@ class IndexedQueryTest : public testing::Test {
     return paths;
   }
 
+  void flip_random_bit(const std::filesystem::path& path) {
+    std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
+    const auto offset = static_cast<std::streamoff>(random_() % file_size(path));
+    const int byte = file.seekg(offset).get();
+    file.seekp(offset).put(static_cast<char>(byte ^ 4));
+  }
+
+  void save_hour_runs() {
+    for (uint16_t shard = 0; shard < kShardCount; ++shard) {
+      MemoryObjectStore& store = indexed_.get_store(shard);
+      for (Epoch first = kFirst; first < kFirst + 180; first += kEpochsPerHour) {
+        const std::string path = store.get_cache_directory(first) + "/saved.run";
+        std::filesystem::rename(locate_hour_run(first).get_path(store), path);
+        store.saved_runs[path] = {first, first + kEpochsPerHour - 1};
+      }
+    }
+  }
+
+  std::string draw_item(std::vector<std::string> items) { return items[random_() % items.size()]; }
+
+  std::string draw_filter(int depth) {
+    const std::string negation = draw_item({"", "", "", "not "});
+    if (depth > 0) {
+      const std::array parts = {draw_filter(depth - 1), draw_item({"and", "or"}),
+                                draw_filter(depth - 1)};
+      return fmt::format("{}({} {} {})", negation, parts[0], parts[1], parts[2]);
+    }
+    const std::string direction = draw_item({"", "src ", "dst "});
+    const uint64_t host = random_() % 2048 >> random_() % 11;
+    return negation +
+           draw_item({fmt::format("{}net 10.0.{}.{}/{}", direction, host >> 8, host & 255,
+                                  32 - random_() % 10),
+                      fmt::format("{}net 2001:db8::{:x}/{}", direction, host, 128 - random_() % 10),
+                      fmt::format("{}port {}", direction, host % 9),
+                      fmt::format("{}port < {}", direction, host + 1),
+                      fmt::format("bytes > {}", host * 10'000),
+                      fmt::format("packets < {}", host + 1), direction + "as 64501", "proto udp",
+                      "duration > 500", "bpp > 2000"});
+  }
+
   // Returns their number. Opening an epoch writes its overlay again.
   size_t remove_overlays() {
     return std::ranges::count_if(list_files("merge.overlay"),
@@ -141,15 +184,16 @@ class IndexedQueryTest : public testing::Test {
 
 TEST_F(IndexedQueryTest, AnswersAreEqualForWholeAndPartialHours) {
   indexed_.update_indexes();
-  EXPECT_EQ(list_files("/hour.address.index").size(), 3 * kShardCount);
-  EXPECT_EQ(list_files("/address.index").size(), 0);
+  EXPECT_EQ(list_files("/hour.address.rollup").size(), 3 * kShardCount);
+  EXPECT_EQ(list_files("/hour.flows.run").size(), 3 * kShardCount);
+  EXPECT_EQ(list_files("/address.rollup").size() + list_files("/flows.run").size(), 0);
   compare_all_answers();
   compare_all_answers(1, 60);
 }
 
-TEST_F(IndexedQueryTest, AnswersAreEqualWithTheFilesOfEpochsThatWereIndexedInSeveralRuns) {
-  indexed_.update_indexes({.run_memory_bytes = 0}, /*merges_hours=*/false);
-  EXPECT_EQ(list_files("/address.index").size(), kEpochOffsets.size() * kShardCount);
+TEST_F(IndexedQueryTest, AnswersAreEqualWithTheFilesOfEpochsThatWereIndexedInSeveralParts) {
+  indexed_.update_indexes({.memory_bytes = 8 << 10}, /*merges_hours=*/false);
+  EXPECT_EQ(list_files("/address.rollup").size(), kEpochOffsets.size() * kShardCount);
   compare_all_answers();
 }
 
@@ -161,45 +205,82 @@ TEST_F(IndexedQueryTest, RollupsAndAbsentAddressesOpenNoEpoch) {
   EXPECT_EQ(remove_overlays(), 0);
 }
 
-TEST_F(IndexedQueryTest, CopiedFlowsOpenNoEpoch) {
-  indexed_.update_indexes({.size_ratio = 100});
-  remove_overlays();
-  compare_answers({{{"address", "10.0.0.0/8,2001:db8::/32"}}});
-  EXPECT_EQ(remove_overlays(), 0);
-}
-
-TEST_F(IndexedQueryTest, DefaultIndexCopiesTheFlowsOfRareAddressesOnly) {
-  std::vector<FlowRecord> records;
-  for (uint32_t index = 0; index < 20'000; ++index) {
-    FlowKey key = make_flow_key(0);
-    key.src_port = index;
-    if (index == 0) key.dst_addr = parse_address_range("192.0.2.7").first.get_bytes();
-    records.push_back(make_single_part_record(key, {.router = 0}, {1, 40}));
-  }
-  indexed_.save_records(kFirst + 200, records);
+TEST_F(IndexedQueryTest, SearchesForAddressesPortsAndLargeFlowsOpenNoEpoch) {
   indexed_.update_indexes();
   remove_overlays();
-  EXPECT_EQ(fetch_lines(indexed_, {{"address", "192.0.2.7"}}, "/v1/flows", 200).size(), 1);
+  compare_answers({{{"address", "10.0.0.0"}},
+                   {{"address", "10.0.0.0/22,2001:db8::/126"}},
+                   {{"address", "10.0.7.0/24"}, {"ingress", "true"}},
+                   {{"filter", "dst port 3 or src port in [17 500]"}},
+                   {{"filter", "bytes > 9m"}}});
   EXPECT_EQ(remove_overlays(), 0);
-  EXPECT_EQ(
-      fetch_lines(indexed_, {{"address", "10.0.0.0"}, {"src_port", "9"}}, "/v1/flows", 200).size(),
-      1);
-  EXPECT_EQ(remove_overlays(), kShardCount);
 }
 
-TEST_F(IndexedQueryTest, NoSizeRatioCopiesAnAddressWithThousandsOfRecords) {
-  std::vector<FlowRecord> records;
-  for (uint32_t index = 0; index < 5000; ++index) {
-    FlowKey key = make_flow_key(0);
-    key.src_port = index;
-    records.push_back(make_single_part_record(key, {.router = 0}, {1, 40}));
-  }
-  indexed_.save_records(kFirst + 200, records);
-  indexed_.update_indexes({.size_ratio = 100});
+TEST_F(IndexedQueryTest, SavedRunsAnswerRandomQueriesLikeBatches) {
+  indexed_.update_indexes();
+  save_hour_runs();
   remove_overlays();
-  EXPECT_EQ(fetch_lines(indexed_, {{"address", "10.0.0.0"}}, "/v1/flows", 200).size(),
-            records.size());
-  EXPECT_EQ(remove_overlays(), kShardCount);
+  compare_all_answers();
+  for (int round = 0; round < 300; ++round) {
+    ShardedApi::Parameters query = {{"filter", draw_filter(random_() % 3)}};
+    if (round % 2 == 0) {
+      query.emplace("group_by",
+                    draw_item({"src_addr", "dst_addr/28/124,src_addr", "epoch,router",
+                               "tcp_flags,next", "src_addr,dst_addr,dst_port", "dst_as,version"}));
+      if (round % 4 == 0)
+        query.emplace("distinct", draw_item({"src_port", "previous", "protocol"}));
+    }
+    const std::string path = draw_item({"/v1/flows", "/v1/records"});
+    const Epoch offset = random_() % 3 / 2 * (random_() % 100);
+    const Epoch epoch_count = offset == 0 ? 180 : 1 + random_() % 80;
+    EXPECT_TRUE(fetch_lines(indexed_, query, path, offset, epoch_count) ==
+                fetch_lines(scanned_, query, path, offset, epoch_count))
+        << testing::PrintToString(query);
+  }
+  EXPECT_EQ(remove_overlays(), 0);
+}
+
+TEST_F(IndexedQueryTest, SavedRunIsWrittenAgainOnlyOnceSixOfItsEpochsHaveChanged) {
+  indexed_.update_indexes();
+  save_hour_runs();
+  save_flows(kFirst + 90, 1, 100);
+  indexed_.update_indexes();
+  EXPECT_EQ(list_files("/flows.run").size(), kShardCount);
+  EXPECT_EQ(list_files("/hour.flows.run").size(), 0);
+  compare_all_answers();
+  for (Epoch offset = 91; offset < 96; ++offset) save_flows(kFirst + offset, 0, 100);
+  indexed_.update_indexes();
+  EXPECT_EQ(list_files("/flows.run").size(), 0);
+  EXPECT_EQ(list_files("/hour.flows.run").size(), kShardCount);
+  compare_all_answers();
+}
+
+TEST_F(IndexedQueryTest, DamagedPagesOfASavedRunAreRepairedDuringTheQuery) {
+  indexed_.update_indexes();
+  save_hour_runs();
+  std::map<std::string, std::string> contents;
+  for (const std::filesystem::path& path : list_files("/saved.run")) {
+    contents[path] = read_file(path);
+    flip_random_bit(path);
+  }
+  std::atomic<int> repair_count = 0;
+  for (uint16_t shard = 0; shard < kShardCount; ++shard) {
+    indexed_.get_store(shard).repair_page = [&](const std::string& path, uint64_t page_index) {
+      ++repair_count;
+      const std::string_view page =
+          std::string_view(contents.at(path)).substr(page_index * kRunPageSize, kRunPageSize);
+      return bool{std::fstream(path).seekp(page_index * kRunPageSize) << page};
+    };
+  }
+  compare_all_answers();
+  EXPECT_GT(repair_count, 0);
+}
+
+TEST_F(IndexedQueryTest, AddressIndexesOfEarlierReleasesAreDeleted) {
+  write_file(indexed_.get_store(0).get_cache_directory(kFirst + 59) + "/hour.address.index", "old");
+  write_file(indexed_.get_store(0).get_cache_directory(kFirst + 90) + "/address.index", "old");
+  indexed_.update_indexes();
+  EXPECT_TRUE(list_files("address.index").empty());
 }
 
 TEST_F(IndexedQueryTest, LateRecordsOutdateOnlyTheirEpochAndTheNextUntilTheUpdate) {
@@ -219,24 +300,38 @@ TEST_F(IndexedQueryTest, LateRecordsOutdateOnlyTheirEpochAndTheNextUntilTheUpdat
 
 TEST_F(IndexedQueryTest, FlippedBitsChangeNoAnswerAndTheFilesAreWrittenAgain) {
   indexed_.update_indexes();
-  for (const char* name : {"address.index", "flow.rollup"}) {
-    for (const std::filesystem::path& path : list_files(name)) {
-      std::fstream file(path, std::ios::in | std::ios::out | std::ios::binary);
-      const auto offset = static_cast<std::streamoff>(random_() % file_size(path));
-      const int byte = file.seekg(offset).get();
-      file.seekp(offset).put(static_cast<char>(byte ^ 4));
-    }
-  }
+  for (const char* name : {"address.rollup", "flow.rollup"})
+    for (const std::filesystem::path& path : list_files(name)) flip_random_bit(path);
   compare_all_answers();
-  EXPECT_LT(list_files("/hour.address.index").size(), 3 * kShardCount);
+  EXPECT_LT(list_files("/hour.address.rollup").size(), 3 * kShardCount);
   indexed_.update_indexes();
-  EXPECT_EQ(list_files("/hour.address.index").size(), 3 * kShardCount);
+  EXPECT_EQ(list_files("/hour.address.rollup").size(), 3 * kShardCount);
   compare_all_answers();
+}
+
+// A client repeats an interrupted request, as it does after a damaged batch.
+TEST_F(IndexedQueryTest, DamagedDerivedRunGivesNoWrongAnswerAndIsWrittenAgain) {
+  indexed_.update_indexes();
+  const ShardedApi::Parameters query = {{"address", "10.0.0.0/22,2001:db8::/126"}};
+  for (int round = 0; round < 20; ++round) {
+    const std::vector<std::filesystem::path> paths = list_files("/hour.flows.run");
+    ASSERT_EQ(paths.size(), 3 * kShardCount);
+    flip_random_bit(paths[round % paths.size()]);
+    if (round % 2 == 0) compare_answers({{*query.begin(), {"group_by", "src_addr"}}});
+    try {
+      compare_answers({query});
+    } catch (const InterruptedResponseError&) {
+      compare_answers({query});
+    }
+    indexed_.update_indexes();
+    remove(paths[round % paths.size()]);  // The search may not have read the damaged page.
+    indexed_.update_indexes();
+  }
 }
 
 TEST_F(IndexedQueryTest, FilesThatACrashLeftIncompleteAreIgnoredAndReplaced) {
   indexed_.update_indexes();
-  for (const char* name : {"address.index", "flow.rollup"}) {
+  for (const char* name : {"address.rollup", "flow.rollup", "flows.run"}) {
     for (const std::filesystem::path& path : list_files(name)) {
       resize_file(path, random_() % file_size(path));
       if (random_() % 2 == 0) rename(path, path.string() + ".partial");

@@ -60,7 +60,7 @@ class ShardedApi {
     return response;
   }
 
-  void update_indexes(const AddressIndexOptions& options = {}, bool merges_hours = true) {
+  void update_indexes(const RunWriterOptions& options = {}, bool merges_hours = true) {
     for (Shard& shard : shards_) {
       std::map<Epoch, std::vector<EpochIdentity>> hours;
       for (const EpochIdentity& identity :
@@ -70,13 +70,15 @@ class ShardedApi {
       const auto open_epoch = [&](const EpochIdentity& identity) {
         return shard.merge_service.read_epochs(identity.epoch, identity.epoch).at(0);
       };
-      for (const IndexBuilder& builder :
-           make_flow_index_builders(shard.store, {}, open_epoch, options)) {
+      const auto run_builder = [&](const auto& builder) {
         for (const auto& [hour_begin, epochs] : hours) {
           for (const EpochIdentity& identity : epochs) builder.update_epoch(identity, {});
           if (merges_hours) builder.update_hour(epochs, {});
         }
-      }
+      };
+      const RunBuilder runs{shard.store, {}, open_epoch, options};
+      std::ranges::for_each(make_flow_index_builders(runs), run_builder);
+      run_builder(runs);
     }
   }
 

@@ -142,7 +142,7 @@ class RunTest : public testing::Test {
       });
     };
     RunSearch search(bounds);
-    for (const SearchTask& task : search.plan_tasks(run))
+    for (const SearchTask& task : search.plan_search(run).tasks)
       search.run_task(run, epochs, task, add_rows);
     return sort_flow_rows(std::move(result));
   }

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "collector/index/address_index.h"
+#include "collector/index/address_rollup.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -59,7 +59,7 @@ size_t RollupReader::find_field(Field field) const {
   return std::ranges::find(table_.fields, field) - table_.fields.begin();
 }
 
-// An address test is left to the postings, of which it reads far fewer bytes.
+// An address test is left to the runs, of which it reads far fewer bytes.
 bool RollupReader::can_evaluate(const Condition& condition) const {
   if (const auto* test = std::get_if<ValueTest>(&condition.test)) {
     return find_field(test->field) < table_.fields.size();
@@ -81,7 +81,7 @@ bool RollupReader::evaluate_condition(const Condition& condition,
 }
 
 const IndexKind& RollupReader::get_index_kind() const {
-  return is_address_field(table_.fields[0]) ? kAddressIndex : kFlowRollup;
+  return is_address_field(table_.fields[0]) ? kAddressRollup : kFlowRollup;
 }
 
 bool RollupReader::has_saved_buckets() const {

@@ -7,23 +7,35 @@
 namespace flowstitch::collector {
 namespace {
 
-// Like list_required_addresses, for the rows on which `condition` has the result `expected`.
-std::optional<std::vector<AddressRange>> list_addresses_for_result(const Condition& condition,
-                                                                   bool expected) {
+// A filter with more required ports than this matches most blocks anyway.
+constexpr uint64_t kMaxRequiredPortCount = 256;
+
+// Ranges of which every row on which `condition` has the result `expected` meets one.
+// `list_ranges(leaf)` returns those of a test that holds, or nothing.
+template <typename Range, typename RangeLister>
+std::optional<std::vector<Range>> list_required_ranges(const Condition& condition, bool expected,
+                                                       const RangeLister& list_ranges) {
   const bool must_hold = expected != condition.is_negated;
-  if (const auto* test = std::get_if<AddressTest>(&condition.test); test && must_hold) {
-    return test->prefixes.get_ranges();
-  }
   const auto* operands = std::get_if<Conjunction>(&condition.test);
-  if (operands == nullptr) return std::nullopt;
-  std::vector<AddressRange> ranges;
+  if (operands == nullptr) return must_hold ? list_ranges(condition) : std::nullopt;
+  std::vector<Range> united;
   for (const Condition& operand : *operands) {
-    auto addresses = list_addresses_for_result(operand, must_hold);
+    auto ranges = list_required_ranges<Range>(operand, must_hold, list_ranges);
     // Any operand restricts a conjunction that holds, but each may be the reason why one fails.
-    if (must_hold == addresses.has_value()) return addresses;
-    if (addresses) ranges.insert(ranges.end(), addresses->begin(), addresses->end());
+    if (must_hold == ranges.has_value()) return ranges;
+    if (ranges) united.insert(united.end(), ranges->begin(), ranges->end());
   }
-  return must_hold ? std::nullopt : std::optional(unite_inclusive_ranges(std::move(ranges)));
+  return must_hold ? std::nullopt : std::optional(unite_inclusive_ranges(std::move(united)));
+}
+
+// `is_useful(test)` says whether a ValueTest counts.
+template <typename Predicate>
+std::optional<std::vector<ValueRange>> list_required_values(const Condition& condition,
+                                                            Predicate is_useful) {
+  return list_required_ranges<ValueRange>(condition, true, [&](const Condition& leaf) {
+    const auto* test = std::get_if<ValueTest>(&leaf.test);
+    return test && is_useful(*test) ? std::optional(test->values.get_ranges()) : std::nullopt;
+  });
 }
 
 }  // namespace
@@ -91,7 +103,34 @@ bool has_as_test(const Condition& condition) {
 }
 
 std::optional<std::vector<AddressRange>> list_required_addresses(const Condition& condition) {
-  return list_addresses_for_result(condition, true);
+  return list_required_ranges<AddressRange>(condition, true, [](const Condition& leaf) {
+    const auto* test = std::get_if<AddressTest>(&leaf.test);
+    return test ? std::optional(test->prefixes.get_ranges()) : std::nullopt;
+  });
+}
+
+std::optional<std::vector<uint16_t>> list_required_ports(const Condition& condition) {
+  const auto ranges = list_required_values(condition, [](const ValueTest& test) {
+    uint64_t port_count = 0;
+    for (const auto& [first, last] : test.values.get_ranges())
+      port_count += std::min(last - first, kMaxRequiredPortCount) + 1;
+    return (test.field == Field::kSrcPort || test.field == Field::kDstPort) &&
+           port_count <= kMaxRequiredPortCount;
+  });
+  if (!ranges) return std::nullopt;
+  std::vector<uint16_t> ports;
+  for (const auto& [first, last] : *ranges) {
+    for (uint64_t port = first; port <= std::min<uint64_t>(last, UINT16_MAX); ++port)
+      ports.push_back(port);
+  }
+  return ports;
+}
+
+uint64_t find_min_bytes(const Condition& condition) {
+  const auto ranges = list_required_values(condition, [](const ValueTest& test) {
+    return test.field == Field::kBytes && !test.values.contains(0);
+  });
+  return ranges && !ranges->empty() ? ranges->front().first : 0;
 }
 
 }  // namespace flowstitch::collector

@@ -23,6 +23,7 @@ class ValueSet {
  public:
   explicit ValueSet(std::vector<ValueRange> ranges);
 
+  const std::vector<ValueRange>& get_ranges() const { return ranges_; }
   bool contains(uint64_t value) const;
   // Writes the result of `contains` for each of `values`.
   void match_values(std::span<const uint64_t> values, bool* is_match) const;
@@ -66,5 +67,9 @@ bool has_as_test(const Condition& condition);
 // Every matching row has an address in one of the returned ranges, which are ascending and
 // disjoint. Returns nothing if the condition implies no such ranges.
 std::optional<std::vector<AddressRange>> list_required_addresses(const Condition& condition);
+// The same for a few ports, of which a row has one as its source or destination port.
+std::optional<std::vector<uint16_t>> list_required_ports(const Condition& condition);
+// A lower bound on the bytes of every matching row.
+uint64_t find_min_bytes(const Condition& condition);
 
 }  // namespace flowstitch::collector

@@ -2,14 +2,10 @@
 
 #include <algorithm>
 #include <atomic>
-#include <mutex>
-#include <numeric>
 
-#include "collector/index/address_index.h"
-#include "collector/index/address_postings.h"
 #include "collector/merge/merged_batch.h"
 #include "collector/query/scan/chunk_filter.h"
-#include "collector/rows/row_list.h"
+#include "collector/query/scan/run_scan.h"
 #include "common/base/cancellation.h"
 
 namespace flowstitch::collector {
@@ -31,135 +27,42 @@ class ShardScan {
         cancellation_(cancellation),
         handle_rows_(handle_rows) {}
 
-  // Passes on the copied flows of `addresses`, and selects the batches with their other rows.
-  // Returns the epochs that no index describes.
-  std::vector<EpochIdentity> search_address_index(std::vector<EpochIdentity> epochs,
-                                                  std::span<const AddressRange> addresses) {
-    std::vector<SortKeyRange> ranges;
-    for (const auto& [first, last] : addresses)
-      ranges.push_back({make_posting_key(first), make_posting_key(last)});
-    const bool uses_copies = source_.kind == RowKind::kFlows && !source_.needs_snapshots;
-    // One thread reads a file, so the copies of a few hours are divided among the threads later.
-    const bool has_few_hours = epochs.size() < scanner_.threads.thread_count * kEpochsPerHour;
-    std::atomic<size_t> copy_count = 0;
-    std::vector<std::vector<FlowRow>> deferred_copies;
-    const auto pass_copies = [&](std::vector<FlowRow> flows, size_t thread_index) {
-      if (has_few_hours && (copy_count += flows.size()) <= kMaxCollectedCopyCount) {
-        const std::lock_guard lock(mutex_);
-        deferred_copies.push_back(std::move(flows));
-      } else {
-        scan_copies(flows, thread_index);
-      }
-    };
-    const auto search_file = [&](const IndexFile& file, auto file_epochs, size_t thread_index) {
-      if (is_finished_) return true;
-      auto epoch_rows = find_address_rows(file, file_epochs, ranges, uses_copies);
-      if (!epoch_rows) return false;
-      std::vector<FlowRow> flows;
-      for (size_t index = 0; AddressRows & rows : *epoch_rows) {
-        const EpochIdentity& identity = file_epochs[index++];
-        if (!rows.batch_indexes.empty())
-          select_batches(identity, std::move(rows.batch_indexes), rows.revision);
-        flows.insert(flows.end(), rows.flows.begin(), rows.flows.end());
-        rows.flows = std::vector<FlowRow>();
-        if (flows.size() >= kBlockSize) pass_copies(std::exchange(flows, {}), thread_index);
-      }
-      if (!flows.empty()) pass_copies(std::move(flows), thread_index);
-      return true;
-    };
-    epochs = read_index_files(scanner_.store, kAddressIndex, scanner_.merge_service.get_timing(),
-                              std::move(epochs), scanner_.threads, cancellation_, search_file);
-    run_tasks(deferred_copies.size(), scanner_.threads, [&](size_t index, size_t thread_index) {
-      if (!is_finished_) scan_copies(deferred_copies[index], thread_index);
-    });
-    return epochs;
-  }
-
-  // No indexes stand for all batches.
-  void select_batches(const EpochIdentity& identity, std::vector<uint32_t> batch_indexes = {},
-                      std::optional<uint64_t> revision = {}) {
-    const std::lock_guard lock(mutex_);
-    selections_.push_back({identity, std::move(batch_indexes), revision});
-  }
-
-  void scan_selected_batches() {
-    std::ranges::sort(selections_, {},
-                      [](const BatchSelection& selection) { return selection.identity.epoch; });
-    if (!source_.needs_snapshots) scan_known_revisions();
+  void scan_epochs(std::vector<EpochIdentity> epochs) {
+    epochs = scan_runs(scanner_, source_, epochs, cancellation_,
+                       [&](RowChunk& chunk, const EpochSnapshot* snapshot, size_t thread_index) {
+                         uint32_t first_row = 0;
+                         scan_chunk(chunk, snapshot, thread_index, first_row);
+                         return !is_finished_;
+                       });
+    std::ranges::sort(epochs, {}, &EpochIdentity::epoch);
     size_t epoch_bytes = scanner_.open_epoch_bytes;  // Unknown until an epoch has been opened.
-    for (std::span rest(selections_); !rest.empty() && !is_finished_;) {
+    for (std::span rest(epochs); !rest.empty() && !is_finished_;) {
       const size_t count =
           std::clamp<size_t>(scanner_.open_epoch_bytes / std::max<size_t>(epoch_bytes, 1), 1,
                              std::min(rest.size(), kMaxOpenEpochCount));
-      epoch_bytes = scan_epochs(rest.first(count));
+      epoch_bytes = scan_batches(rest.first(count));
       rest = rest.subspan(count);
     }
   }
 
  private:
-  struct BatchSelection {
-    EpochIdentity identity;
-    std::vector<uint32_t> batch_indexes;
-    std::optional<uint64_t> revision;
-    bool is_scanned = false;
-  };
-
-  // Scans and removes the selections that MergeService::open_revision can open.
-  void scan_known_revisions() {
-    for (std::span rest(selections_); !rest.empty() && !is_finished_;) {
-      const std::span part = rest.first(std::min(rest.size(), kMaxOpenEpochCount));
-      rest = rest.subspan(part.size());
-      if (std::ranges::none_of(
-              part, [](const BatchSelection& selection) { return selection.revision.has_value(); }))
-        continue;
-      std::vector<MergedEpochPointer> epochs(part.size());
-      run_tasks(part.size(), scanner_.threads, [&](size_t index, size_t /*thread_index*/) {
-        check_not_cancelled(cancellation_);
-        BatchSelection& selection = part[index];
-        if (!selection.revision) return;
-        epochs[index] =
-            scanner_.merge_service.open_revision(selection.identity, *selection.revision);
-        selection.is_scanned = epochs[index] != nullptr;
-      });
-      scan_open_epochs(part, epochs);
-    }
-    std::erase_if(selections_,
-                  [](const BatchSelection& selection) { return selection.is_scanned; });
-  }
-
   // Returns the size of the copied objects of the largest epoch.
-  size_t scan_epochs(std::span<BatchSelection> selections) {
-    std::vector<MergedEpochPointer> epochs(selections.size());
+  size_t scan_batches(std::span<const EpochIdentity> identities) {
+    std::vector<MergedEpochPointer> epochs(identities.size());
     // At the normal priority, because other requests wait for a merge that this starts.
-    run_tasks(
-        epochs.size(), {scanner_.threads.thread_count}, [&](size_t index, size_t /*thread_index*/) {
-          check_not_cancelled(cancellation_);
-          const EpochIdentity& identity = selections[index].identity;
-          for (const MergedEpochPointer& epoch : read_merged_epoch(identity.epoch)) {
-            if (!selections[index].batch_indexes.empty() && epoch->get_identity() != identity) {
-              throw UnavailableError("epoch {} has changed during the search", identity.epoch);
-            }
-            epochs[index] = epoch;
-          }
-        });
-    return scan_open_epochs(selections, epochs);
-  }
-
-  // Skips null `epochs`. Returns the same size as scan_epochs.
-  size_t scan_open_epochs(std::span<BatchSelection> selections,
-                          std::span<const MergedEpochPointer> epochs) {
+    run_tasks(epochs.size(), {scanner_.threads.thread_count},
+              [&](size_t index, size_t /*thread_index*/) {
+                check_not_cancelled(cancellation_);
+                for (const MergedEpochPointer& epoch : read_merged_epoch(identities[index].epoch))
+                  epochs[index] = epoch;
+              });
     std::vector<std::pair<const MergedEpoch*, uint32_t>> batches;
     size_t epoch_bytes = 0;
-    for (size_t index = 0; index < epochs.size(); ++index) {
-      if (!epochs[index]) continue;
-      epoch_bytes = std::max(epoch_bytes, epochs[index]->get_snapshot().count_copied_bytes());
-      std::vector<uint32_t> batch_indexes = std::move(selections[index].batch_indexes);
-      if (batch_indexes.empty()) {
-        batch_indexes.resize(epochs[index]->get_batch_count());
-        std::iota(batch_indexes.begin(), batch_indexes.end(), 0);
-      }
-      for (const uint32_t batch_index : batch_indexes)
-        batches.emplace_back(epochs[index].get(), batch_index);
+    for (const MergedEpochPointer& epoch : epochs) {
+      if (!epoch) continue;
+      epoch_bytes = std::max(epoch_bytes, epoch->get_snapshot().count_copied_bytes());
+      for (uint32_t index = 0; index < epoch->get_batch_count(); ++index)
+        batches.emplace_back(epoch.get(), index);
     }
     run_tasks(batches.size(), scanner_.threads, [&](size_t index, size_t thread_index) {
       if (is_finished_) return;
@@ -206,32 +109,26 @@ class ShardScan {
   }
 
   // run_tasks uses threads of its own if there is a nice increment, so no caller is affected.
-  void add_cpu_time(int64_t cpu_us) {
-    if ((cpu_us_ += cpu_us) > kMaxCheapScanCpuUs && scanner_.threads.nice_increment > 0) {
-      lower_thread_priority(kCostlyScanNiceIncrement);
-    }
-  }
-
-  void scan_copies(std::span<const FlowRow> flows, size_t thread_index) {
-    for (size_t begin = 0; begin < flows.size(); begin += kBlockSize) {
-      RowList list(flows.subspan(begin, std::min<size_t>(flows.size() - begin, kBlockSize)));
-      uint32_t first_row = 0;
-      scan_chunk(list, nullptr, thread_index, first_row);
-    }
+  void lower_priority_if_costly() {
+    thread_local int64_t counted_cpu_us = 0;
+    thread_local bool is_lowered = false;
+    if (is_lowered) return;
+    const int64_t cpu_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
+    is_lowered = (cpu_us_ += cpu_us - std::exchange(counted_cpu_us, cpu_us)) > kMaxCheapScanCpuUs;
+    if (is_lowered) lower_thread_priority(kCostlyScanNiceIncrement);
   }
 
   // Skips the rows before `first_row`, and advances it past each block that has been passed on.
   void scan_chunk(RowChunk& chunk, const EpochSnapshot* snapshot, size_t thread_index,
                   uint32_t& first_row) {
     check_not_cancelled(cancellation_);
-    const int64_t start_cpu_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID);
     FieldReader reader(chunk, snapshot, source_.as_table.get());
     filter_chunk(reader, source_.filter, [&](RowSelection rows) {
       if (is_finished_ || rows.back() < first_row) return;
       if (!handle_rows_(reader, rows, thread_index)) is_finished_ = true;
       first_row = rows.back() + 1;
     });
-    add_cpu_time(read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_cpu_us);
+    if (scanner_.threads.nice_increment > 0) lower_priority_if_costly();
   }
 
   const ShardScanner& scanner_;
@@ -240,8 +137,6 @@ class ShardScan {
   const SelectionHandler& handle_rows_;
   std::atomic<bool> is_finished_ = false;
   std::atomic<int64_t> cpu_us_ = 0;
-  std::mutex mutex_;
-  std::vector<BatchSelection> selections_;
 };
 
 }  // namespace
@@ -259,12 +154,7 @@ uint64_t ShardScanner::scan_rows(const RowSource& source, const std::stop_token&
     epochs = read_index_files(store, *rollups.kind, merge_service.get_timing(), std::move(epochs),
                               threads, cancellation, rollups.read_file);
   }
-  ShardScan scan(*this, source, cancellation, handle_rows);
-  if (const auto addresses = list_required_addresses(source.filter)) {
-    epochs = scan.search_address_index(std::move(epochs), *addresses);
-  }
-  for (const EpochIdentity& identity : epochs) scan.select_batches(identity);
-  scan.scan_selected_batches();
+  ShardScan(*this, source, cancellation, handle_rows).scan_epochs(std::move(epochs));
   return revision;
 }
 
