@@ -5,6 +5,7 @@ import {createStateLink} from './controls.js';
 import {discardStatus, initializeCoverageView, loadStatus, refreshCoverageView} from './coverage_view.js';
 import {getElement} from './dom.js';
 import {replaceContent} from './focus.js';
+import {refreshLiveView} from './live_view.js';
 import {fillPeriodForm, initializePeriodForm} from './period.js';
 import {fillSearchForm, initializeSearchForm} from './search_form.js';
 import {refreshSearchView} from './search_view.js';
@@ -15,6 +16,7 @@ import {refreshTrafficView} from './traffic_view.js';
 const REFRESH_INTERVAL_MS = 2000;
 const VIEWS = [
   {name: 'coverage', label: 'Coverage', period: 'Last 60 epochs', refresh: refreshCoverageView},
+  {name: 'live', label: 'Live', period: null, refresh: refreshLiveView},
   {name: 'search', label: 'Search', period: 'Last 5 minutes', refresh: refreshSearchView},
   {name: 'traffic', label: 'Traffic', period: 'Last 60 epochs', refresh: refreshTrafficView},
   {name: 'billing', label: 'Billing', period: 'This month', refresh: refreshBillingView},
@@ -36,6 +38,7 @@ function renderPage() {
   });
   replaceContent(getElement('views'), links);
   for (const view of VIEWS) getElement(`${view.name}-view`).hidden = view !== selectedView;
+  getElement('period').hidden = selectedView.period === null;
   getElement('default-period').textContent = selectedView.period;
   fillPeriodForm();
   fillSearchForm();

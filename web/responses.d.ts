@@ -189,7 +189,37 @@ interface BillingInterval extends Usage {
   outbound_bps: number;
 }
 
+interface TopRates {
+  packets_per_second: number;
+  bits_per_second: number;
+  flows_per_second: number;
+}
+
+interface TopAddress extends TopRates {
+  address: string;
+  protocol: number|null;
+  src_port: number|null;
+  dst_port: number|null;
+  ingress_router_count: number;
+  ingress: {router: string, port: string|null, packets_per_second: number}[];
+}
+
+interface TopList {
+  addresses: TopAddress[];
+}
+
+interface Top extends TimeRange {
+  router_count: number;
+  missing_routers: string[];
+  late_routers: string[];
+  dropping_routers: string[];
+  total: TopRates;
+  destinations: TopList;
+  sources: TopList;
+}
+
 interface Responses {
+  'top': Top;
   'coverage': Period;
   'report': EpochReport;
   'report/pairs': PairMatrix;

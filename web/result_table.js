@@ -35,7 +35,7 @@ const COLUMNS = [
   ['dst_addr', 'Destination', createAddressLink],
   ['dst_port', 'Destination port', String],
   ['dst_as', 'Destination AS', String],
-  ['protocol', 'Protocol', (protocol) => PROTOCOL_NAMES[protocol] ?? String(protocol)],
+  ['protocol', 'Protocol', formatProtocol],
   ['tcp_flags', 'Flags', formatTcpFlags],
   ['ingress_router', 'Ingress router', String],
   ['ingress_port', 'Ingress port', String],
@@ -71,6 +71,11 @@ export function createResultTable(rows) {
 /** @param {string} address An address or a prefix. */
 function createAddressLink(address) {
   return createStateLink(address, {...getEmptySearchState(), address});
+}
+
+/** @param {number} protocol */
+export function formatProtocol(protocol) {
+  return PROTOCOL_NAMES[protocol] ?? String(protocol);
 }
 
 /** @param {number} flags */

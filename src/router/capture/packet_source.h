@@ -92,6 +92,8 @@ class PacketSource {
   // Returns the traffic of each link that was read since the previous call. Nothing if the contexts
   // of this kind of source state all of it.
   virtual std::optional<std::vector<LinkReading>> take_link_readings() { return {}; }
+  // The same since the source was opened.
+  virtual std::optional<std::vector<LinkReading>> get_link_totals() const { return {}; }
 
   // Returns the ascending discard buckets of the flows of which a packet counts as discarded
   // although it may have left, from the previous call's epoch on. Forgets those before `epoch`.

@@ -1,5 +1,6 @@
 #include "router/live/link_counters.h"
 
+#include <algorithm>
 #include <optional>
 #include <utility>
 
@@ -71,7 +72,21 @@ void LinkCounters::add_originated_packet(const CapturedPacket& sent, RouterId ne
     get_link(next).sent.compared_packet_count += measure_link_traffic(sent).compared_packet_count;
 }
 
+std::vector<LinkReading> LinkCounters::get_totals() const {
+  std::vector<LinkReading> totals = taken_totals_;
+  for (size_t neighbor = 0; neighbor < links_.size(); ++neighbor) {
+    const LinkReading& link = links_[neighbor];
+    if (link.sent == LinkTraffic{} && link.received == LinkTraffic{}) continue;
+    auto total = std::ranges::find(totals, neighbor, &LinkReading::neighbor);
+    if (total == totals.end()) total = totals.insert(total, {static_cast<RouterId>(neighbor)});
+    add_link_traffic(link.sent, true, total->sent);
+    add_link_traffic(link.received, true, total->received);
+  }
+  return totals;
+}
+
 std::vector<LinkReading> LinkCounters::take_readings() {
+  taken_totals_ = get_totals();
   std::vector<LinkReading> readings;
   for (size_t neighbor = 0; neighbor < links_.size(); ++neighbor) {
     const LinkReading link = std::exchange(links_[neighbor], {});

@@ -25,6 +25,8 @@ class LinkCounters {
   void add_originated_packet(const CapturedPacket& sent, RouterId next);
 
   std::vector<LinkReading> take_readings();
+  // Includes the readings that have been taken.
+  std::vector<LinkReading> get_totals() const;
 
  private:
   LinkReading& get_link(RouterId neighbor);
@@ -34,6 +36,7 @@ class LinkCounters {
   const Timing timing_;
   int64_t epoch_start_us_ = 0;      // For the latest argument of is_interior.
   std::vector<LinkReading> links_;  // By neighbor.
+  std::vector<LinkReading> taken_totals_;
 };
 
 }  // namespace flowstitch::router

@@ -86,6 +86,10 @@ class LiveSource : public PacketSource {
     return links_.take_readings();
   }
 
+  std::optional<std::vector<LinkReading>> get_link_totals() const override {
+    return links_.get_totals();
+  }
+
   std::vector<uint32_t> take_uncertain_discards(Epoch epoch) override {
     // This function is called as each epoch ends.
     resolver_.expire_raised_ttls(epoch);

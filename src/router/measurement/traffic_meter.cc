@@ -21,11 +21,20 @@ MeasurementOptions read_measurement_options(const Timing& timing, const pb::Meas
 }
 
 TrafficMeter::TrafficMeter(const MeasurementOptions& options, size_t max_context_count)
-    : options_(options), audit_(options.audit_level), max_context_count_(max_context_count) {
+    : options_(options),
+      audit_(options.audit_level),
+      max_context_count_(max_context_count),
+      closed_port_counts_(options.port_names.size()) {
   use_memory({compute_size(max_context_count), {}}, 0);
 }
 
 void TrafficMeter::start_epoch(int64_t start_us, const std::string& path) {
+  closed_context_counts_.resize(std::max(closed_context_counts_.size(), contexts_.size()));
+  for (size_t index = 0; index < contexts_.size(); ++index) {
+    closed_context_counts_[index] = sum_context(index);
+  }
+  for (size_t index = 0; index < ports_.size(); ++index)
+    closed_port_counts_[index] = sum_port(index);
   const bool is_consecutive = start_us == start_us_ + options_.timing.epoch_us;
   previous_tail_byte_count_ = is_consecutive ? tail_byte_count_ : std::nullopt;
   start_us_ = start_us;
@@ -105,7 +114,7 @@ void TrafficMeter::count_packets(std::span<const ParsedPacket> packets, const Fl
   PortCounters* ports = ports_.data();
   for (size_t index = 0; index < packets.size(); ++index) {
     const ParsedPacket& packet = packets[index];
-    const Count count = {1, packet.ip_length};
+    const TrafficCount count = {1, packet.ip_length};
     ContextCounters& context = contexts[context_indexes[index]];
     context.count += count;
     if constexpr (has_named_ports) {
@@ -134,6 +143,16 @@ void TrafficMeter::count_boundary_packet(const ParsedPacket& packet, ContextCoun
   if (tail_byte_count_ && packet.time_us >= get_tail_start_us()) {
     *tail_byte_count_ += packet.ip_length;
   }
+}
+
+TrafficCount TrafficMeter::sum_context(size_t index) const {
+  return (index < contexts_.size() ? contexts_[index].count : TrafficCount{}) +
+         (index < closed_context_counts_.size() ? closed_context_counts_[index] : TrafficCount{});
+}
+
+std::array<TrafficCount, 2> TrafficMeter::sum_port(size_t index) const {
+  const auto& [ingress, egress] = closed_port_counts_[index];
+  return {ingress + ports_[index].ingress, egress + ports_[index].egress};
 }
 
 void TrafficMeter::write_settings(pb::Measurement& measurement) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <span>
@@ -15,6 +16,9 @@ class Measurement;
 }
 
 namespace flowstitch::router {
+
+// Packets and bytes, which one vector instruction adds.
+using TrafficCount [[gnu::vector_size(2 * sizeof(uint64_t))]] = uint64_t;
 
 struct MeasurementOptions {
   Timing timing;
@@ -59,6 +63,10 @@ class TrafficMeter {
   // the preceding epoch.
   std::optional<uint64_t> get_head_byte_count() const { return head_byte_count_; }
 
+  // Both are over all epochs of this meter. The second returns the ingress and the egress.
+  TrafficCount sum_context(size_t index) const;
+  std::array<TrafficCount, 2> sum_port(size_t index) const;
+
   // Whether a manifest must list the fingerprint of a record with this hash.
   bool is_audited(FlowHash hash) const {
     return get_audit_level(hash) >= audit_.get_initial_level();
@@ -71,17 +79,14 @@ class TrafficMeter {
                          pb::Measurement& measurement) const;
 
  private:
-  // Packets and bytes, which one vector instruction adds.
-  using Count [[gnu::vector_size(2 * sizeof(uint64_t))]] = uint64_t;
-
   struct ContextCounters {
-    Count count{};
+    TrafficCount count{};
     uint64_t boundary_packet_count = 0;
   };
 
   struct PortCounters {
-    Count ingress{};
-    Count egress{};
+    TrafficCount ingress{};
+    TrafficCount egress{};
   };
 
   // Followed by the counters of all ports, and then by those of the contexts.
@@ -111,6 +116,8 @@ class TrafficMeter {
   TableMemory memory_;
   std::span<ContextCounters> contexts_;
   std::span<PortCounters> ports_;
+  std::vector<TrafficCount> closed_context_counts_;  // The sums of the earlier epochs.
+  std::vector<std::array<TrafficCount, 2>> closed_port_counts_;
   int64_t start_us_ = INT64_MIN;
   int64_t process_start_us_ = INT64_MIN;
   int64_t process_end_us_ = INT64_MAX;

@@ -74,6 +74,7 @@ class Router final : public StateMachine {
   void stop_recording(int64_t now_us);
   // True if its newest version gives it no range. The former one may already be deactivated.
   bool is_drained() const;
+  const Sampler& get_sampler() const { return recorder_.get_sampler(); }
 
  private:
   // An assignment that needs another hash key than the epoch in which it arrived.

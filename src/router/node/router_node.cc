@@ -15,6 +15,7 @@
 #include "router/node/port_reporter.h"
 #include "router/node/recovery_directory.h"
 #include "router/node/router.h"
+#include "router/node/traffic_metrics.h"
 #include "router/top/top_reporter.h"
 
 namespace flowstitch::router {
@@ -173,17 +174,21 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
                            generate_hash_seed());
   router_options.sampler.top_counter = &top_reporter.get_counter();
   Router router(router_options, std::move(environment), start_us);
+  TrafficMetrics traffic_metrics(deployment.timing, router.get_sampler(), *capture.source,
+                                 capture.ports, deployment.get_router_names(), start_us);
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     node_directory = next.deployment.get_node_directory(self);
     uploader->set_shards(next.deployment.get_shard_layout());
     router.apply_options(get_router_options(options, next.deployment, self.index, start_us));
+    traffic_metrics.set_router_names(next.deployment.get_router_names());
     if (capture.apply_deployment) capture.apply_deployment(next.deployment);
     return true;
   };
   RevisionFollower follower(loaded, self, runtime, apply_deployment);
   recording_router = &router;
-  runtime.run({&clock.get_agreement(), &router, &top_reporter, &*uploader, &follower},
-              capture.tick_interval_us);
+  runtime.run(
+      {&clock.get_agreement(), &router, &top_reporter, &traffic_metrics, &*uploader, &follower},
+      capture.tick_interval_us);
 
   recording_router = nullptr;
   router.stop_recording(runtime.get_time_us());

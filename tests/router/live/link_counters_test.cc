@@ -32,6 +32,25 @@ TEST_P(LiveSource, LinksCountFragmentsAndTranslatedPackets) {
   EXPECT_EQ(links[kUpstream].received.byte_count, 3000);
   EXPECT_EQ(links[kNeighbor].sent, (LinkTraffic{6, 3020, 6}));
   EXPECT_TRUE(take_links_by_neighbor(*source_).empty());
+  send_packet(100);
+  read_packets();
+  const std::vector<LinkReading> totals = source_->get_link_totals().value();
+  ASSERT_EQ(totals.size(), 2);
+  EXPECT_EQ(totals[0].received.byte_count, 3100);
+  EXPECT_EQ(totals[1].sent.byte_count, 3120);
+}
+
+TEST_P(LiveSource, OnlyPacketsFromAScrubberAreReentering) {
+  use_ipv4();
+  for (const bool is_scrubber : {false, true}) {
+    is_input_scrubber_ = is_scrubber;
+    close_source();
+    open_source();
+    send_packet(100);
+    send_ip_packet(build_packet(key_, 820, kMoreFragments));  // Has no compact record.
+    EXPECT_EQ(read_packets().size(), 2);
+    EXPECT_EQ(reentering_count_, is_scrubber ? 2 : 0);
+  }
 }
 
 TEST_P(LiveSource, LinksCompareTheOwnPacketsThatReachTheNeighbor) {

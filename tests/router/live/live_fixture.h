@@ -206,6 +206,7 @@ class LiveSource : public testing::TestWithParam<bool> {
     InterfaceMap map{{{input_pattern_, {kCaptured, previous_}},
                       {"out*", {kCaptured, next_}},
                       {"peer*", {kIgnored}}}};
+    map.rules[0].role.is_scrubber = is_input_scrubber_;
     if (has_ports_) {
       map.port_names = {"", "input", "output"};
       map.rules[0].role.port = 1;
@@ -248,6 +249,7 @@ class LiveSource : public testing::TestWithParam<bool> {
       while (const size_t count = source_->read_packets(packets, limit_us)) {
         for (const Packet& packet : std::span(packets).first(count)) {
           EXPECT_EQ(parse_packet(packet, parsed.emplace_back()), ParseStatus::kParsed);
+          reentering_count_ += packet.is_reentering;
         }
       }
     }
@@ -328,6 +330,8 @@ class LiveSource : public testing::TestWithParam<bool> {
   RouterId previous_ = kNoRouter;  // Behind in0.
   RouterId next_ = kNeighbor;      // Behind out0.
   std::string input_pattern_ = "in*";
+  bool is_input_scrubber_ = false;
+  size_t reentering_count_ = 0;  // Of the packets that read_packets has returned.
   bool has_ports_ = false;
   Timing timing_;
   // No packet is near the end of an epoch, and each that waits for a read leaves in a later one.
