@@ -493,7 +493,8 @@ std::vector<EpochUsage> LocalStore::measure_epochs() {
   for (const auto& [epoch, stored] : epochs_) {
     const std::optional<int64_t> time_us = stored.get_write_time_us();
     if (epoch < first_retained_epoch_ || !time_us) continue;
-    usages.push_back({epoch, epoch_bytes_[epoch].used_bytes, elapsed_us - *time_us});
+    usages.push_back({epoch, epoch_bytes_[epoch].used_bytes, elapsed_us - *time_us,
+                      stored.count_segment_bytes()});
   }
   for (const RunName& name : runs_.list_runs(first_retained_epoch_)) {
     const auto end = std::ranges::upper_bound(usages, name.last, {}, &EpochUsage::epoch);

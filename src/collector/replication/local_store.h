@@ -27,8 +27,9 @@ struct StoreOptions {
 struct EpochUsage {
   Epoch epoch = 0;
   uint64_t bytes = 0;
-  int64_t min_age_us = 0;  // Of its newest object.
-  uint64_t run_bytes = 0;  // Of the runs that expire with it.
+  int64_t min_age_us = 0;     // Of its newest object.
+  uint64_t object_bytes = 0;  // The part of `bytes` in its segments.
+  uint64_t run_bytes = 0;     // Of the runs that expire with it.
 };
 
 struct EpochBatches {

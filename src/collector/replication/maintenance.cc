@@ -84,13 +84,13 @@ void Maintenance::start_scrub(int64_t now_us) {
       });
 }
 
-// A large store is verified faster, so that a pass takes at most about half of the interval.
+// By default, a pass takes at most about half of the interval.
 int64_t Maintenance::convert_to_scrub_us(uint64_t byte_count) const {
-  const auto bytes = static_cast<double>(byte_count);
-  const double share = bytes / static_cast<double>(store_.get_used_bytes() + 1);
-  return static_cast<int64_t>(
-      std::min(bytes * kSecondUs / static_cast<double>(options_.scrub_bytes_per_second),
-               share * static_cast<double>(options_.scrub_interval_us) / 2));
+  const auto needed_rate = static_cast<uint64_t>(2 * static_cast<double>(store_.get_used_bytes()) /
+                                                 convert_to_seconds(options_.scrub_interval_us));
+  const uint64_t rate = options_.scrub_bytes_per_second.value_or(
+      std::max(needed_rate, options_.min_scrub_bytes_per_second));
+  return static_cast<int64_t>(byte_count * kSecondUs / rate);
 }
 
 }  // namespace flowstitch::collector

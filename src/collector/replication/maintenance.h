@@ -9,7 +9,9 @@ namespace flowstitch::collector {
 struct MaintenanceOptions {
   int64_t retention_us = 15 * 86'400 * kSecondUs;
   uint64_t retention_bytes = UINT64_MAX;
-  uint64_t scrub_bytes_per_second = uint64_t{32} << 20;  // More if the interval needs that.
+  // By default, the scrub reads as fast as its interval needs, but not below the minimum.
+  std::optional<uint64_t> scrub_bytes_per_second;
+  uint64_t min_scrub_bytes_per_second = uint64_t{32} << 20;
   int64_t scrub_interval_us = 86'400 * kSecondUs;  // Least time between the starts of two passes.
   // The file system's overhead and the room for two epochs count against the part of
   // retention_bytes above this value.

@@ -220,7 +220,7 @@ void PeerGroup::handle_stub(int64_t now_us, ReplicaIndex peer, const pb::StubCop
 
 void PeerGroup::end_request(int64_t now_us, ReplicaIndex peer, const ObjectId& id) {
   for (FetchQueue& queue : queues_) queue.requested.erase(id);
-  queues_[peer].progress_us = now_us;
+  queues_[peer].progress_us = last_copy_us_ = now_us;
   queues_[peer].has_timed_out = false;
 }
 

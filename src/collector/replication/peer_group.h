@@ -58,6 +58,8 @@ class PeerGroup {
   // The request is repeated after the retry interval unless the stub has been written by then.
   void handle_stub(int64_t now_us, ReplicaIndex peer, const pb::StubCopy& stub);
 
+  // When a peer last answered a request for an object.
+  int64_t get_last_copy_us() const { return last_copy_us_; }
   uint64_t get_copy_count() const { return copy_count_; }
 
  private:
@@ -98,6 +100,7 @@ class PeerGroup {
   uint64_t message_count_ = 0;
   uint64_t last_request_id_ = 0;
   uint64_t copy_count_ = 0;
+  int64_t last_copy_us_ = 0;
 };
 
 }  // namespace flowstitch::collector

@@ -71,6 +71,7 @@ void Replica::handle_tick(int64_t now_us) {
   }
   announce_configured_shards(now_us);
   credits_.expire_credits(now_us);
+  update_refill_start(now_us);
   advance_all(now_us);
   advance_handover();
   maintenance_.handle_tick(now_us);

@@ -122,6 +122,7 @@ class Replica final : public StateMachine {
   bool is_premature(const ObjectId& id) const;
   void advance_read(int64_t now_us, QuorumRead& read);
   bool is_conclusive(const QuorumRead& read, const SyncSession& session) const;
+  void update_refill_start(int64_t now_us);
   bool is_waiting_for_disk(const QuorumRead& read) const;
   std::optional<QuorumResult> get_read_result(int64_t now_us, const QuorumRead& read) const;
   std::string describe_read_failure(const QuorumRead& read) const;
@@ -149,7 +150,8 @@ class Replica final : public StateMachine {
   std::function<void()> handle_handover_end_;
   std::function<void(const pb::StubCopy&)> handle_stub_ = [](const pb::StubCopy&) {};
 
-  bool has_peer_confirmation_ = false;  // A peer has known this process as the newest one.
+  bool has_peer_confirmation_ = false;      // A peer has known this process as the newest one.
+  std::optional<int64_t> refill_start_us_;  // Since when a catch-up has been receiving objects.
   uint64_t handled_loss_count_ = 0;
   Epoch announced_vote_ = 0;  // When the anti-entropy sessions last restarted.
   std::list<SyncSession> anti_entropy_sessions_;

@@ -60,6 +60,15 @@ bool Replica::is_conclusive(const QuorumRead& read, const SyncSession& session) 
          !has_served_epoch_before(store_, read.first, read.last, session.get_first_shared_epoch());
 }
 
+void Replica::update_refill_start(int64_t now_us) {
+  if (has_elapsed(now_us, peers_.get_last_copy_us(), get_read_timeout_us(timing_)) ||
+      is_caught_up(0, kLastEpoch)) {
+    refill_start_us_.reset();
+  } else if (!refill_start_us_) {
+    refill_start_us_ = now_us;
+  }
+}
+
 bool Replica::is_waiting_for_disk(const QuorumRead& read) const {
   if (!writer_.get_error().empty()) return false;
   if (read.written_id && writer_.is_pending(*read.written_id)) return true;
@@ -84,6 +93,11 @@ std::optional<QuorumResult> Replica::get_read_result(int64_t now_us, const Quoru
     return QuorumResult{fmt::format(
         "no other replica is known to have reached epoch {}; check this collector's clock",
         read.first)};
+  }
+  // A refill that has outlasted one read will outlast this one, whose client has other replicas.
+  if (refill_start_us_ && has_elapsed(now_us, *refill_start_us_, get_read_timeout_us(timing_)) &&
+      !read.written_id && !is_caught_up(read.first, read.last)) {
+    return QuorumResult{describe_read_failure(read)};
   }
   int64_t progress_us = read.local_write_end_us.value_or(read.start_us);
   for (const SyncSession& session : read.sessions) {

@@ -12,12 +12,15 @@ constexpr uint64_t kDefaultCapacityPercent = 90;
 // A replica votes this far below its size limit, which leaves room for the uploads meanwhile.
 constexpr uint64_t kExpiryMarginPercent = 1;
 constexpr size_t kRecentEpochCount = 10;
+// Beyond this, an epoch's cache holds the files of its whole hour.
+constexpr uint64_t kMaxEpochBytesPerObjectByte = 4;
 
 // The default limit leaves room for two epochs, which can exceed its share of a small disk.
 uint64_t compute_reserve_bytes(uint64_t max_bytes, std::span<const EpochUsage> epochs) {
   uint64_t epoch_bytes = 0;
   for (const EpochUsage& usage : epochs.last(std::min<size_t>(epochs.size(), kRecentEpochCount))) {
-    epoch_bytes = std::max(epoch_bytes, usage.bytes);
+    epoch_bytes = std::max(epoch_bytes,
+                           std::min(usage.bytes, kMaxEpochBytesPerObjectByte * usage.object_bytes));
   }
   const uint64_t free_bytes = max_bytes / kDefaultCapacityPercent * (100 - kDefaultCapacityPercent);
   return std::max(2 * epoch_bytes, free_bytes) - free_bytes;

@@ -69,6 +69,12 @@ void StoredEpoch::find_segments(SegmentSizes& indexed_sizes) {
   }
 }
 
+uint64_t StoredEpoch::count_segment_bytes() const {
+  uint64_t byte_count = 0;
+  for (const auto& [segment, size] : segment_sizes_) byte_count += size;
+  return byte_count;
+}
+
 std::vector<ObjectId> StoredEpoch::list_ids(std::optional<ObjectKind> kind) {
   const auto& entries = load_index().entries;
   std::vector<ObjectId> ids;

@@ -49,6 +49,7 @@ class StoredEpoch {
   }
   uint64_t get_digest() const { return digest_; }
   size_t get_object_count() const { return object_count_; }
+  uint64_t count_segment_bytes() const;
   bool has_stubs() const { return batch_counts_ && batch_counts_->stubs > 0; }
   // Also true if that is unknown until the index is loaded.
   bool has_batch_content() const {

@@ -76,7 +76,7 @@ void CompactingShard::run_process(uint16_t index) {
     completion(now_us_);
   }
   for (const auto& [destination, message] : std::exchange(process.outbox, {})) {
-    observe_message(index, message);
+    if (!should_deliver(message)) continue;
     if (const auto& receiver = processes.at(destination.index)) {
       receiver->replica->handle_message(now_us_, {Role::kCollector, index}, message);
       receiver->compactor->handle_message(now_us_, {Role::kCollector, index}, message);

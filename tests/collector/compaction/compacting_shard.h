@@ -86,6 +86,7 @@ class CompactingShard {
   void stop_replica(uint16_t index) { processes[index].reset(); }
   void wipe_replica(uint16_t index);
   LocalStore& get_store(uint16_t index) { return *processes[index]->store; }
+  int64_t get_time_us() const { return now_us_; }
   double get_metric(uint16_t index, const std::string& name);
 
   // A process that meets a Crash stops.
@@ -114,7 +115,7 @@ class CompactingShard {
   BatchRecords saved_records;
   std::array<MemoryDisk, kReplicaCount> disks;
   std::array<std::unique_ptr<CompactingProcess>, kReplicaCount> processes;
-  std::function<void(uint16_t source, const Message& message)> observe_message = [](auto&&...) {};
+  std::function<bool(const Message&)> should_deliver = [](const Message&) { return true; };
 
  private:
   void run_process(uint16_t index);

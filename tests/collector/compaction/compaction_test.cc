@@ -65,8 +65,9 @@ TEST_F(CompactionTest, SavesNoRunWhileAReplicaIsDown) {
 TEST_F(CompactionTest, SendsNothingToAPeerOfTheFormerRelease) {
   for (const auto& process : processes) process->peer_release = Release::kVersion6;
   run_for(kSecondUs);
-  observe_message = [](uint16_t, const Message& message) {
+  should_deliver = [](const Message& message) {
     EXPECT_NE(message.channel, Channel::kCompaction);
+    return true;
   };
   write_candidates();
   run_for(5 * kSecondUs);

@@ -83,10 +83,11 @@ TEST_F(RunRepairTest, AnEmptyReplicaCopiesRunsAndCacheFilesNewestFirst) {
   const std::string cache_path = get_epoch_directory(kPeriodStart + 1) + "/cache/summary";
   for (const uint16_t index : {1, 2}) disks[index].write_at(cache_path, 0, "derived");
   std::vector<std::string> requested_runs;
-  observe_message = [&](uint16_t, const Message& message) {
-    if (message.channel != Channel::kCompaction) return;
+  should_deliver = [&](const Message& message) {
+    if (message.channel != Channel::kCompaction) return true;
     const auto header = parse_proto<pb::Compaction>(message.header.view());
     if (header.has_page_request()) requested_runs.push_back(header.page_request().run_name());
+    return true;
   };
   wipe_replica(0);
   EXPECT_TRUE(wait_for_all_records(0));
@@ -97,6 +98,17 @@ TEST_F(RunRepairTest, AnEmptyReplicaCopiesRunsAndCacheFilesNewestFirst) {
   EXPECT_EQ(disks[0].map_file(cache_path).view(), "derived");
 }
 
+TEST_F(RunRepairTest, ALongRefillRefusesReadsWithoutDelay) {
+  ASSERT_TRUE(compact_period());
+  should_deliver = [](const Message& message) { return message.channel != Channel::kCompaction; };
+  wipe_replica(0);
+  run_for(kSecondUs);
+  const int64_t start_us = get_time_us();
+  EXPECT_NE(read_quorum(0).error.find("not yet caught up"), std::string::npos);
+  EXPECT_LT(get_time_us() - start_us, get_retry_interval_us(kShardTiming));
+  EXPECT_TRUE(has_all_records(1));
+}
+
 TEST_F(RunRepairTest, OneBackupRestoresTheShard) {
   ASSERT_TRUE(compact_period());
   stop_replica(1);
@@ -105,9 +117,9 @@ TEST_F(RunRepairTest, OneBackupRestoresTheShard) {
   for (const uint16_t index : {0, 1, 2}) EXPECT_TRUE(wait_for_all_records(index));
 }
 
-TEST_F(RunRepairTest, TheScrubKeepsItsIntervalWhateverTheRate) {
+TEST_F(RunRepairTest, TheScrubKeepsItsIntervalAtAnySize) {
   ASSERT_TRUE(compact_period());
-  maintenance = {.scrub_bytes_per_second = 1000, .scrub_interval_us = 4 * kSecondUs};
+  maintenance = {.min_scrub_bytes_per_second = 1000, .scrub_interval_us = 4 * kSecondUs};
   start_replica(0);
   run_for(3 * maintenance.scrub_interval_us);
   EXPECT_GE(get_metric(0, "replica_scrubbed_bytes_total"), 3 * get_metric(0, "replica_run_bytes"));

@@ -188,6 +188,19 @@ TEST_F(RetentionTest, DefaultSizeLimitLeavesRoomForTwoEpochs) {
   EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kEpoch - 8);
 }
 
+TEST_F(RetentionTest, DefaultSizeLimitDoesNotTakeTheFilesOfAnHourForAnEpoch) {
+  upload_epochs(kEpoch - 19, kEpoch - 1);
+  const uint64_t hour_bytes = get_disk(0).get_used_bytes("epochs");
+  for (uint16_t index = 0; index < kReplicaCount; ++index) {
+    get_disk(index).write_at(get_epoch_directory(kEpoch - 1) + "/cache/hour", 0,
+                             std::string(hour_bytes, 'x'));
+  }
+  start_all_replicas({.retention_bytes = compute_default_retention_bytes(3 * hour_bytes, 0),
+                      .min_retention_bytes = 0});
+  run_for(kSecondUs / 2);
+  EXPECT_EQ(get_process(0).store->get_first_retained_epoch(), kFirstTimedEpoch);
+}
+
 TEST_F(RetentionTest, DefaultSizeLimitIsNeverBelowTheStoredSize) {
   EXPECT_EQ(compute_default_retention_bytes(1000, 10), 900);
   EXPECT_EQ(compute_default_retention_bytes(1000, 950), 950);
