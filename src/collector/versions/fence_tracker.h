@@ -16,23 +16,28 @@ class FenceTracker {
   explicit FenceTracker(const Timing& timing) : timing_(timing) {}
 
   // All routers have recorded `info` or a later version since `time_us`. Returns true if that may
-  // make a fence complete.
+  // make a fence refuse records.
   bool set_oldest_version(const pb::VersionInfo& info, int64_t time_us);
 
   uint32_t get_oldest_version() const { return oldest_version_; }
 
   // `active` is ascending, and the result of a quorum read that began in `epoch`.
-  std::vector<ObjectId> list_fences(std::span<const VersionPointer> active, Epoch epoch) const;
-  // The same for a later read. Lists only complete fences, and none unless `active` has every
-  // version that was in force in `epoch`.
-  std::vector<ObjectId> list_past_fences(std::span<const VersionPointer> active, Epoch epoch) const;
+  std::vector<StoredObject> list_fences(std::span<const VersionPointer> active, Epoch epoch) const;
+  // The same for a later read. Lists only fences that refuse records, and none unless `active`
+  // has every version that was in force in `epoch`.
+  std::vector<StoredObject> list_past_fences(std::span<const VersionPointer> active,
+                                             Epoch epoch) const;
 
  private:
+  struct Takeover {
+    uint32_t version = 0;  // As in VersionInfo.takeover_versions.
+    int64_t time_us = 0;   // Since when the other routers have recorded the moved ranges.
+  };
+
   Timing timing_;
   uint32_t oldest_version_ = 0;
-  int64_t oldest_version_us_ = 0;  // Since when no earlier version has been in force.
-  // By fenced router, since when the other routers have recorded its ranges.
-  std::map<uint32_t, int64_t> takeover_times_us_;
+  int64_t oldest_version_us_ = 0;           // Since when no earlier version has been in force.
+  std::map<uint32_t, Takeover> takeovers_;  // By fenced router.
 };
 
 }  // namespace flowstitch::collector

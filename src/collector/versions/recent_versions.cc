@@ -81,6 +81,7 @@ RecentVersions read_recent_versions(ObjectStore& store, Epoch open_epoch, uint32
   for (auto entry = objects.lower_bound(oldest_version); entry != objects.end(); ++entry) {
     recent.active.push_back(decode_object(store, entry->second, decode_version));
   }
+  remove_withdrawn_versions(recent.active);
   return recent;
 }
 

@@ -18,8 +18,8 @@ constexpr int64_t kLeaderTimeoutUs = 5 * kSecondUs;
 // Bounds how long the late fences delay the answers to routers.
 constexpr Epoch kMaxMissedEpochCount = 64;
 
-void save_fences(ObjectStore& store, const std::vector<ObjectId>& ids) {
-  for (const ObjectId& id : ids) store.write_quorum({id, SharedBytes(std::string(kFenceContent))});
+void save_fences(ObjectStore& store, const std::vector<StoredObject>& fences) {
+  for (const StoredObject& fence : fences) store.write_quorum(fence);
 }
 
 }  // namespace
@@ -53,11 +53,11 @@ struct VersionService::ReadTask {
                                      std::ranges::count(active, number, &Version::get_number) > 0);
         });
     if (!should_copy) return;
-    const std::vector<ObjectId> fence_ids = fences.list_fences(active, epoch);
-    if (is_current) save_fences(store, fence_ids);
+    const std::vector<StoredObject> open_fences = fences.list_fences(active, epoch);
+    if (is_current) save_fences(store, open_fences);
     copy_versions(store, active, epoch);
     // No shard misses the start of a fence.
-    has_saved_fences = is_current || (!active.empty() && fence_ids.empty());
+    has_saved_fences = is_current || (!active.empty() && open_fences.empty());
     if (!is_current) return;
     const Epoch first_epoch = std::max(first_missed_epoch, store.get_first_served_epoch());
     for (Epoch missed_epoch = first_epoch; missed_epoch < epoch; ++missed_epoch) {

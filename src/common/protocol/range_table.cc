@@ -5,6 +5,7 @@
 #include <numeric>
 
 #include "common/base/error.h"
+#include "common/base/hash_ranges.h"
 
 namespace flowstitch {
 
@@ -69,6 +70,25 @@ std::vector<ContextRanges> decode_range_table(RouterId router, const pb::RangeTa
   std::ranges::stable_sort(contexts, {},
                            [](const ContextRanges& entry) { return entry.context.pack(); });
   return contexts;
+}
+
+const HashRanges& find_context_ranges(std::span<const ContextRanges> contexts,
+                                      const Context& context) {
+  static const HashRanges kNoRanges;
+  const auto entry =
+      std::ranges::lower_bound(contexts, context.pack(), {},
+                               [](const ContextRanges& other) { return other.context.pack(); });
+  return entry != contexts.end() && entry->context == context ? entry->ranges : kNoRanges;
+}
+
+std::vector<ContextRanges> subtract_contexts(std::span<const ContextRanges> left,
+                                             std::span<const ContextRanges> right) {
+  std::vector<ContextRanges> difference;
+  for (const auto& [context, ranges] : left) {
+    HashRanges remainder = subtract_ranges(ranges, find_context_ranges(right, context));
+    if (!remainder.empty()) difference.push_back({context, std::move(remainder)});
+  }
+  return difference;
 }
 
 bool are_range_tables_equal(const pb::RangeTable& left, const pb::RangeTable& right) {

@@ -16,4 +16,16 @@ std::vector<ContextRanges> decode_range_table(RouterId router, const pb::RangeTa
 
 bool are_range_tables_equal(const pb::RangeTable& left, const pb::RangeTable& right);
 
+inline bool is_range_table_empty(const pb::RangeTable& table) {
+  return table.bounds().empty() && table.extension().bounds().empty();
+}
+
+// The ranges of `context`, which may be none. `contexts` is ascending by Context::pack().
+const HashRanges& find_context_ranges(std::span<const ContextRanges> contexts,
+                                      const Context& context);
+// The hashes of `left` that their context lacks in `right`, which is ascending by Context::pack().
+// Omits the contexts that have none.
+std::vector<ContextRanges> subtract_contexts(std::span<const ContextRanges> left,
+                                             std::span<const ContextRanges> right);
+
 }  // namespace flowstitch

@@ -28,6 +28,10 @@ class Transport {
   // The newest release that both this node and `peer` spoke in their latest handshake. Empty until
   // there was one, which is before the first message from `peer` arrives.
   virtual std::optional<Release> get_peer_release(NodeId /*peer*/) const { return kCurrentRelease; }
+
+  // True if `peer` ended its latest connection in order, as its kernel does when its process ends.
+  // A timeout or a reset gives false.
+  virtual bool has_peer_closed(NodeId /*peer*/) const { return false; }
 };
 
 // Deterministic, single-threaded protocol logic. It reads no clock, starts no thread and uses no

@@ -3,9 +3,11 @@
 #include <zstd.h>
 
 #include <algorithm>
+#include <set>
 
 #include "common/base/error.h"
 #include "common/protocol/message.h"
+#include "common/protocol/range_table.h"
 
 namespace flowstitch {
 namespace {
@@ -37,6 +39,27 @@ const pb::RangeTable& Version::get_held_table(RouterId router) const {
   const auto index = static_cast<int>(std::ranges::find(fenced, router) - fenced.begin());
   return index < std::min(fenced.size(), tables.former_tables_size()) ? tables.former_tables(index)
                                                                       : get_table(router);
+}
+
+bool Version::is_partly_fenced(RouterId router) const {
+  return std::ranges::binary_search(get_info().fenced_routers(), router) &&
+         !is_range_table_empty(get_table(router));
+}
+
+uint32_t get_takeover_version(const pb::VersionInfo& info, uint32_t router) {
+  const auto& fenced = info.fenced_routers();
+  const auto index = static_cast<int>(std::ranges::find(fenced, router) - fenced.begin());
+  return index < std::min(fenced.size(), info.takeover_versions_size())
+             ? info.takeover_versions(index)
+             : 0;
+}
+
+void remove_withdrawn_versions(std::vector<VersionPointer>& versions) {
+  std::set<uint32_t> numbers;
+  for (const VersionPointer& version : versions) {
+    if (const uint32_t number = version->get_info().withdrawn_version()) numbers.insert(number);
+  }
+  std::erase_if(versions, [&](const auto& other) { return numbers.contains(other->get_number()); });
 }
 
 std::string compress_tables(const pb::RangeTables& tables, int thread_count) {

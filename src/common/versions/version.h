@@ -24,9 +24,17 @@ struct Version {
   // What `router` may record without having received this version: its former ranges if it is
   // fenced, else get_table(router).
   const pb::RangeTable& get_held_table(RouterId router) const;
+  // Whether `router` is fenced, but only some of its ranges have moved.
+  bool is_partly_fenced(RouterId router) const;
 };
 
+// The entry of `info.takeover_versions()` for `router`, or 0 if it has none.
+uint32_t get_takeover_version(const pb::VersionInfo& info, uint32_t router);
+
 using VersionPointer = std::shared_ptr<const Version>;
+
+// Removes those that another of `versions` has withdrawn.
+void remove_withdrawn_versions(std::vector<VersionPointer>& versions);
 
 // Returns the value of StoredVersion.compressed_tables.
 std::string compress_tables(const pb::RangeTables& tables, int thread_count = 1);

@@ -65,6 +65,7 @@ void Controller::handle_message(int64_t now_us, NodeId source, const Message& me
 void Controller::handle_tick(int64_t now_us) {
   saver_.get_uploader().handle_tick(now_us);
   election_.handle_tick(now_us);
+  routers_.find_stopped_routers(now_us, transport_);
   if (leader_) {
     leader_->handle_tick(now_us);
     if (has_elapsed(now_us, status_.time_us(), kStatusIntervalUs)) send_status(now_us);

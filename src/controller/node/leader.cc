@@ -4,12 +4,15 @@
 #include <set>
 
 #include "common/base/log.h"
+#include "common/protocol/range_table.h"
 #include "controller/rollout/version_limits.h"
 
 namespace flowstitch::controller {
 namespace {
 
 constexpr uint32_t kFirstHashKeyId = 1;
+// Stands for the number of the proposed version in VersionInfo.takeover_versions.
+constexpr uint32_t kProposedVersion = UINT32_MAX;
 constexpr Epoch kKeyRotationEpochCount = 2;  // Leaves at least one whole epoch for delivery.
 
 using RouterList = google::protobuf::RepeatedField<uint32_t>;
@@ -27,6 +30,14 @@ uint32_t get_last_key_id(const pb::HashKeySchedule& schedule) {
   return get_hash_key_id(schedule, UINT64_MAX);
 }
 
+// Only release 0.6.0 publishes such a version. The next one gives those ranges back.
+bool has_unreplaced_ranges(const VersionPointer& version) {
+  return version &&
+         std::ranges::any_of(version->get_info().unreplaced_routers(), [&](RouterId router) {
+           return !is_range_table_empty(version->get_held_table(router));
+         });
+}
+
 // Returns nothing if `next` states the same as `previous`.
 std::optional<VersionCause> find_cause(const pb::VersionInfo& previous,
                                        const pb::VersionInfo& next) {
@@ -35,7 +46,8 @@ std::optional<VersionCause> find_cause(const pb::VersionInfo& previous,
       std::pair(next.feed_incarnation(), next.link_event_count())) {
     return VersionCause::kTopology;
   }
-  if (!std::ranges::includes(previous.fenced_routers(), next.fenced_routers())) {
+  if (!std::ranges::includes(previous.fenced_routers(), next.fenced_routers()) ||
+      std::ranges::count(next.takeover_versions(), kProposedVersion) > 0) {
     return VersionCause::kFence;
   }
   if (!std::ranges::includes(previous.drained_routers(), next.drained_routers())) {
@@ -69,6 +81,7 @@ Leader::Leader(int64_t now_us, const Term& term, const LeaderEnvironment& enviro
       config_(environment.config),
       routers_(environment.routers),
       election_(environment.election),
+      transport_(environment.transport),
       rollout_(now_us, config_, routers_, environment.transport),
       publisher_(config_, routers_, environment.election, environment.saver, rollout_, timelines_,
                  term.versions),
@@ -130,12 +143,14 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   proposal.predecessor = publisher_.get_newest_version();
   pb::VersionInfo& info = proposal.info;
   info.set_only_removes_ranges(move_quota.is_full);
+  info.set_withdrawn_version(publisher_.get_withdrawn_number());
   info.set_feed_incarnation(routes->update.incarnation());
   info.set_link_event_count(routes->update.event_count());
   *info.mutable_hash_keys() = choose_hash_keys(now_us);
   assign_router_modes(now_us, proposal);
   proposal.cause = find_cause(get_newest_info(), info);
-  if (!proposal.cause && (is_blocked || is_behind_routers()))
+  if (!proposal.cause && (is_blocked || info.withdrawn_version() != 0 || is_behind_routers() ||
+                          has_unreplaced_ranges(proposal.predecessor)))
     proposal.cause = VersionCause::kRestore;
   const bool follows_link_event =
       proposal.cause == VersionCause::kTopology && routes->update.event_count() != 0;
@@ -143,7 +158,12 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   info.mutable_timeline()->set_detected_us(link_events_.empty() ? now_us
                                                                 : link_events_.front().second);
   proposal.request.may_keep_ranges =
-      !versions.empty() && exclude_same_routers(proposal.request.current->get_info(), info);
+      !versions.empty() && exclude_same_routers(proposal.request.current->get_info(), info) &&
+      std::ranges::none_of(proposal.request.fences, [&](const auto& entry) {
+        const auto& [router, fence] = entry;
+        return fence.is_candidate || (proposal.request.current->is_partly_fenced(router) &&
+                                      proposal.request.modes[router] == RouterMode::kExcluded);
+      });
   proposal.request.needs_version =
       proposal.cause &&
       (is_blocked || !proposal.request.may_keep_ranges ||
@@ -153,7 +173,8 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   proposal.request.needs_boundary =
       choose_cutover_us(now_us) == boundary_us ||
       (!is_blocked &&
-       !std::ranges::equal(get_newest_info().fenced_routers(), info.fenced_routers()));
+       (proposal.request.has_fence_candidate() ||
+        !std::ranges::equal(get_newest_info().fenced_routers(), info.fenced_routers())));
   return proposal;
 }
 
@@ -172,35 +193,56 @@ void Leader::assign_router_modes(int64_t now_us, Proposal& proposal) const {
                                ? contains_router(get_newest_info().fenced_routers(), router)
                                : fencing_.should_fence(now_us, router);
     if (is_drained) proposal.info.add_drained_routers(router);
-    if (is_fenced) add_fence(router, proposal);
     if (!can_change && !is_drained && !is_fenced) proposal.info.add_frozen_routers(router);
-    const RouterMode mode = can_change ? RouterMode::kActive : RouterMode::kFrozen;
-    proposal.request.modes.push_back(is_drained || is_fenced ? RouterMode::kExcluded : mode);
+    RouterMode mode = can_change ? RouterMode::kActive : RouterMode::kFrozen;
+    if (is_fenced) mode = add_fence(now_us, router, proposal);
+    proposal.request.modes.push_back(is_drained ? RouterMode::kExcluded : mode);
   }
 }
 
-void Leader::add_fence(RouterId router, Proposal& proposal) const {
+RouterMode Leader::add_fence(int64_t now_us, RouterId router, Proposal& proposal) const {
   const Version& current = *proposal.request.current;
-  proposal.info.add_fenced_routers(router);
+  const bool continues_fence = contains_router(current.get_info().fenced_routers(), router);
   // A router that misses a key rotation records hashes that no range under the next key describes.
-  const bool can_reinstate =
+  const bool knows_ranges =
       !config_.retired_routers.contains(router) &&
       get_last_key_id(current.get_info().hash_keys()) == get_last_key_id(proposal.info.hash_keys());
-  proposal.request.former_tables[router] =
-      can_reinstate ? current.get_held_table(router) : pb::RangeTable();
-  if (!contains_router(current.get_info().fenced_routers(), router) &&
-      !contains_router(get_newest_info().fenced_routers(), router)) {
-    proposal.request.fence_candidates.push_back(router);
+  const FenceRequest& fence = proposal.request.fences[router] = {
+      .former_table = knows_ranges ? current.get_held_table(router) : pb::RangeTable(),
+      .is_candidate = continues_fence
+                          ? !publisher_.has_unsent_versions() &&
+                                fencing_.should_extend_fence(now_us, router) &&
+                                !publisher_.has_unavailable_shard(now_us)
+                          : !contains_router(get_newest_info().fenced_routers(), router),
+      .is_stopped = continues_fence ? contains_router(current.get_info().stopped_routers(), router)
+                                    : routers_.get_state(router).is_stopped,
+      .is_divisible = can_cut_batches(router)};
+  const bool keeps_ranges = current.is_partly_fenced(router) && knows_ranges && !fence.is_candidate;
+  const bool moves_ranges = !continues_fence || (!keeps_ranges && current.is_partly_fenced(router));
+  proposal.info.add_fenced_routers(router);
+  proposal.info.add_takeover_versions(moves_ranges || fence.is_candidate
+                                          ? kProposedVersion
+                                          : get_takeover_version(current.get_info(), router));
+  if (fence.is_stopped) proposal.info.add_stopped_routers(router);
+  return keeps_ranges ? RouterMode::kFrozen : RouterMode::kExcluded;
+}
+
+// If a router of release 0.6.0 has not connected to this process, its batches of a partial fence
+// wait in its spool until it is upgraded.
+bool Leader::can_cut_batches(RouterId router) const {
+  for (NodeId collector{Role::kCollector, 0};
+       collector.index < config_.shards.get_shard_count() * kReplicaCount; ++collector.index) {
+    if (transport_.get_peer_release(collector) == Release::kVersion6) return false;
   }
+  return transport_.get_peer_release({Role::kRouter, router}) != Release::kVersion6;
 }
 
 std::vector<RouterId> Leader::list_recording_routers() const {
   std::vector<RouterId> routers;
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {
-    if (!contains_router(get_newest_info().fenced_routers(), router) &&
-        !config_.retired_routers.contains(router)) {
-      routers.push_back(router);
-    }
+    const bool may_record = !contains_router(get_newest_info().fenced_routers(), router) ||
+                            publisher_.get_newest_version()->is_partly_fenced(router);
+    if (may_record && !config_.retired_routers.contains(router)) routers.push_back(router);
   }
   return routers;
 }
@@ -313,7 +355,7 @@ int64_t Leader::choose_cutover_us(int64_t now_us) const {
 
 // Routers hold greater numbers if both etcd and the collectors have lost their data.
 uint32_t Leader::choose_version_number(int64_t now_us) const {
-  uint32_t number = get_newest_info().version();
+  uint32_t number = publisher_.get_last_number();
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {
     number = std::max(number, routers_.get_state(router).newest_version);
   }
@@ -324,12 +366,16 @@ uint32_t Leader::choose_version_number(int64_t now_us) const {
 
 std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& proposal,
                                                 PlanResult result) {
-  for (const RouterId router : result.rejected_candidates) {
-    log_warning("not fencing router {}: the other routers cannot take over all of its ranges",
-                config_.topology.router_names[router]);
-    fencing_.restart_timeout(now_us, router);
+  for (const auto& [router, fence] : proposal.request.fences) {
+    if (!fence.is_candidate) continue;
+    if (result.rejects_candidates) {
+      log_warning("the other routers cannot take over the remaining ranges of router {}",
+                  config_.topology.router_names[router]);
+    }
+    if (result.rejects_candidates || proposal.predecessor == publisher_.get_newest_version())
+      fencing_.restart_timeout(now_us, router);
   }
-  if (!result.rejected_candidates.empty()) return std::nullopt;
+  if (result.rejects_candidates) return std::nullopt;
   last_result_ = std::move(result);
   if (!last_result_.tables || proposal.predecessor != publisher_.get_newest_version()) {
     return std::nullopt;
@@ -357,6 +403,7 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
     info.set_next_key_version(info.version());
     info.set_version(info.version() + 1);
   }
+  std::ranges::replace(*info.mutable_takeover_versions(), kProposedVersion, info.version());
   info.set_commit_us(now_us);
   info.mutable_timeline()->set_version(info.version());
   info.mutable_timeline()->set_solved_us(now_us);

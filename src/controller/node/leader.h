@@ -53,7 +53,8 @@ class Leader {
 
  private:
   void assign_router_modes(int64_t now_us, Proposal& proposal) const;
-  void add_fence(RouterId router, Proposal& proposal) const;
+  RouterMode add_fence(int64_t now_us, RouterId router, Proposal& proposal) const;
+  bool can_cut_batches(RouterId router) const;
   const pb::HashKeySchedule& find_latest_hash_keys() const;
   bool is_behind_routers() const;
   pb::HashKeySchedule choose_hash_keys(int64_t now_us) const;
@@ -69,6 +70,7 @@ class Leader {
   const ControllerConfig& config_;
   const RouterTracker& routers_;
   const Election& election_;
+  const Transport& transport_;
   Rollout rollout_;
   TimelineTracker timelines_{config_, routers_};
   Publisher publisher_;

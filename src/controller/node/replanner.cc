@@ -3,13 +3,10 @@
 #include <algorithm>
 #include <cmath>
 #include <iterator>
-#include <set>
 #include <utility>
 
-#include "common/base/hash_ranges.h"
 #include "common/base/invariant.h"
 #include "common/base/log.h"
-#include "common/protocol/fence.h"
 #include "common/protocol/range_table.h"
 #include "controller/estimation/context_join.h"
 
@@ -70,39 +67,11 @@ double compute_rerouted_share(std::span<const ContextLoad> before,
   return moved_count / total_count;
 }
 
-// All hashes of each context in which `router` forwards packets.
-RangeAssignment list_all_ranges(const Topology& topology, RouterId router) {
-  std::set<RouterId> hops = {kNoRouter};
-  for (const Link& link : topology.links) {
-    if (link.source == router) hops.insert(link.target);
-    if (link.target == router) hops.insert(link.source);
-  }
-  RangeAssignment ranges;
-  for (const RouterId previous : hops) {
-    for (const RouterId next : hops) ranges.push_back({{previous, router, next}, get_all_hashes()});
-  }
-  return ranges;
-}
-
-// The ranges whose records the fences of `request` would refuse. If a fence lacks the former
-// ranges, as after a key rotation, its router may record any hash.
-RangeAssignment list_fenced_ranges(const PlanRequest& request, const Topology& topology) {
-  RangeAssignment ranges;
-  for (const auto& [router, table] : request.former_tables) {
-    RangeAssignment former = decode_range_table(router, table);
-    if (former.empty() && std::ranges::count(request.fence_candidates, router) == 0)
-      former = list_all_ranges(topology, router);
-    std::ranges::move(former, std::back_inserter(ranges));
-  }
-  std::erase_if(ranges, [](const auto& entry) { return is_exempt_from_fences(entry.context); });
-  return ranges;
-}
-
 // The former ranges of the routers whose fence ends while they are still unreachable.
 RangeAssignment list_reinstated_ranges(const PlanRequest& request) {
   RangeAssignment ranges;
   for (const RouterId router : request.current->get_info().fenced_routers()) {
-    if (request.modes[router] != RouterMode::kFrozen) continue;
+    if (request.modes[router] != RouterMode::kFrozen || request.fences.contains(router)) continue;
     std::ranges::move(decode_range_table(router, request.current->get_held_table(router)),
                       std::back_inserter(ranges));
   }
@@ -267,14 +236,16 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
   const std::vector<TrafficEstimate> traffic = estimator_.list_traffic();
   add_observed_links(traffic);
   const bool is_new_term = std::exchange(term_, request.term) != request.term;
-  if (!request.current) return plan_first_version(request, make_network(request, traffic));
+  fences_.reset();
+  if (!request.current) return plan_first_version(make_network(request, traffic));
 
   estimator_.set_key_rotation_epoch(request.current->get_info().hash_keys().next_key_epoch());
   held_ranges_.set_versions(request.versions);
+  fences_.emplace(request.fences, *request.current, request.modes, planner_);
   if (is_new_term) adopt_plan(request, traffic);
   // A plan with fence candidates may be rejected, so it leaves the due step to the next request.
   const SolveSchedule::DueStep due =
-      request.fence_candidates.empty() && knows_loads(request.now_us)
+      !request.has_fence_candidate() && knows_loads(request.now_us)
           ? schedule_.take_due_step(request.now_us, request.delivery_us)
           : SolveSchedule::DueStep();
   const bool is_decision_due = due.step == SolveSchedule::Step::kDecision;
@@ -288,14 +259,18 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
                      was_lossless_recently(request.now_us)};
   if (is_decision_due) input.target = request.target ? request.target.get() : &input.current;
   PlanResult result = choose_plan(request, input, is_decision_due);
-  if (!result.rejected_candidates.empty()) return result;
+  if (result.rejects_candidates) return result;
+  if (request.needs_version && !result.tables) {
+    if (const auto plan = fences_->return_ranges(input, assignment, result.evaluation.min_coverage))
+      result = make_result(*plan, VersionCause::kRestore);
+  }
   result.is_for_boundary = is_for_boundary;
   result.has_deferred_search = search_due_us_.has_value();
   if (due.duration_us > 0 && result.evaluation.min_coverage < kFullCoverage) {
     result.solve = make_solve_request(request, input, due);
     is_target_outdated_ = false;
   }
-  if (request.needs_version && !result.tables) set_tables(request, assignment, result);
+  if (request.needs_version && !result.tables) set_tables(assignment, result);
   if (!result.tables && result.evaluation.total_coverage < kFullCoverage &&
       has_elapsed(request.now_us, last_advice_us_, config_.timing.epoch_us)) {
     last_advice_us_ = request.now_us;
@@ -304,7 +279,7 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
   return result;
 }
 
-PlanResult Replanner::plan_first_version(const PlanRequest& request, const PlanInput& network) {
+PlanResult Replanner::plan_first_version(const PlanInput& network) {
   Planner planner(config_.planner);
   const SolveTimer timer = [this](double share) {
     return start_deadline(std::llround(share * kInitialDeadlineUs));
@@ -315,7 +290,6 @@ PlanResult Replanner::plan_first_version(const PlanRequest& request, const PlanI
   has_unplanned_links_ = false;
   const Forecast forecast = make_steady_forecast(network);
   return make_result(
-      request,
       {assignment, planner_.assess_current_plan({network, forecast, assignment, assignment})},
       VersionCause::kInitial);
 }
@@ -421,12 +395,18 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, ControlInput& inpu
   const VersionCause cause = has_unplanned_links_ || !needs_search ? VersionCause::kTopology
                              : current.has_overflow                ? VersionCause::kLoad
                                                                    : VersionCause::kImprovement;
-  PlanResult result = is_accepted ? make_result(request, improvement.plan, cause)
-                                  : PlanResult{.evaluation = current.evaluation};
-  std::vector<RouterId> rejected;
-  std::ranges::set_intersection(request.fence_candidates, result.unreplaced_routers,
-                                std::back_inserter(rejected));
-  if (!rejected.empty()) return {.rejected_candidates = std::move(rejected)};
+  std::optional<AssessedPlan> fenced_plan;
+  if (request.has_fence_candidate()) {
+    fenced_plan =
+        fences_->settle_candidates(input, improvement, [&] { return start_stage(false, {}); });
+    if (!fenced_plan) return {.rejects_candidates = true};
+  } else if (is_accepted) {
+    fenced_plan = fences_->return_ranges(input, improvement.plan.assignment,
+                                         improvement.plan.assessment.evaluation.min_coverage);
+  }
+  PlanResult result = is_accepted
+                          ? make_result(fenced_plan ? *fenced_plan : improvement.plan, cause)
+                          : PlanResult{.evaluation = current.evaluation};
   if (needs_search) {
     search_due_us_.reset();
     const PlanAssessment& chosen = is_accepted ? improvement.plan.assessment : current;
@@ -440,25 +420,24 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, ControlInput& inpu
   return result;
 }
 
-PlanResult Replanner::make_result(const PlanRequest& request, const AssessedPlan& plan,
-                                  VersionCause cause) const {
+PlanResult Replanner::make_result(const AssessedPlan& plan, VersionCause cause) const {
   CHECK_INVARIANT(!plan.assessment.needs_repair,
                   "the ranges of a plan with cause {} overlap on a planned path",
                   get_cause_name(cause));
   PlanResult result{.move_cause = cause,
                     .moved_share = plan.assessment.moved_share,
                     .evaluation = plan.assessment.evaluation};
-  set_tables(request, plan.assignment, result);
+  set_tables(plan.assignment, result);
   return result;
 }
 
-void Replanner::set_tables(const PlanRequest& request, const RangeAssignment& assignment,
-                           PlanResult& result) const {
+void Replanner::set_tables(const RangeAssignment& assignment, PlanResult& result) const {
   pb::RangeTables tables = encode_assignment(assignment, config_.get_router_count());
-  for (const auto& [router, table] : request.former_tables) *tables.add_former_tables() = table;
-  const RangeAssignment fenced_ranges = list_fenced_ranges(request, topology_);
-  if (!fenced_ranges.empty() && result.evaluation.min_coverage < kFullCoverage)
-    result.unreplaced_routers = planner_.find_unreplaced_routers(assignment, fenced_ranges);
+  if (fences_) {
+    fences_->add_former_tables(assignment, tables);
+    result.unreplaced_routers =
+        fences_->list_unreplaced_routers(assignment, result.evaluation.min_coverage, topology_);
+  }
   *tables.mutable_routes() = routes_->update;
   result.compressed_tables = compress_tables(tables, config_.planner.thread_count);
   result.tables = std::move(tables);

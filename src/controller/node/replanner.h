@@ -3,12 +3,12 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <optional>
 #include <string>
 #include <vector>
 
 #include "controller/node/background_solver.h"
+#include "controller/node/fence_planner.h"
 #include "controller/node/held_ranges.h"
 #include "controller/node/solve_schedule.h"
 #include "controller/node/solve_trigger.h"
@@ -41,10 +41,13 @@ struct PlanRequest {
   bool needs_version = false;    // Otherwise a plan is returned only if it pays for a version.
   bool may_keep_ranges = false;  // The ranges of `current` agree with `modes`.
   bool needs_boundary = false;   // No cutover is possible before the next epoch boundary.
-  std::shared_ptr<const RangeAssignment> target;     // The last result of the background solver.
-  std::map<RouterId, pb::RangeTable> former_tables;  // Of every router that the version fences.
-  std::vector<RouterId> fence_candidates;  // Those of them that no active version fences yet.
-  DeadlineCheck has_newer_routes;          // A link event waits for the next request. May be empty.
+  std::shared_ptr<const RangeAssignment> target;  // The last result of the background solver.
+  FenceRequests fences;                           // Of every router that the version fences.
+  DeadlineCheck has_newer_routes;  // A link event waits for the next request. May be empty.
+
+  bool has_fence_candidate() const {
+    return std::ranges::any_of(fences, [](const auto& entry) { return entry.second.is_candidate; });
+  }
 };
 
 struct PlanResult {
@@ -58,8 +61,7 @@ struct PlanResult {
   std::optional<PlanInput> advice_network;   // The background solver is to compute its budgets.
   bool has_deferred_search = false;          // The next request should follow at once.
   std::vector<RouterId> unreplaced_routers;  // As in VersionInfo.
-  // The fence candidates that the plan does not replace. If there are any, `tables` is absent.
-  std::vector<RouterId> rejected_candidates;
+  bool rejects_candidates = false;  // Their fences would gain too little. `tables` is then absent.
 };
 
 class Replanner {
@@ -84,7 +86,7 @@ class Replanner {
                          bool is_for_boundary) const;
   SolveRequest make_solve_request(const PlanRequest& request, const ControlInput& input,
                                   SolveSchedule::DueStep due) const;
-  PlanResult plan_first_version(const PlanRequest& request, const PlanInput& network);
+  PlanResult plan_first_version(const PlanInput& network);
   void adopt_plan(const PlanRequest& request, std::span<const TrafficEstimate> traffic);
   void update_history(const PlanRequest& request, const PlanEvaluation& evaluation);
   bool was_lossless_recently(int64_t now_us) const;
@@ -95,10 +97,8 @@ class Replanner {
   bool may_defer_search(int64_t now_us, bool is_due);
   bool knows_loads(int64_t now_us) const;
   PlanResult choose_plan(const PlanRequest& request, ControlInput& input, bool is_decision_due);
-  PlanResult make_result(const PlanRequest& request, const AssessedPlan& plan,
-                         VersionCause cause) const;
-  void set_tables(const PlanRequest& request, const RangeAssignment& assignment,
-                  PlanResult& result) const;
+  PlanResult make_result(const AssessedPlan& plan, VersionCause cause) const;
+  void set_tables(const RangeAssignment& assignment, PlanResult& result) const;
   DeadlineCheck start_deadline(int64_t duration_us) const;
   DeadlineCheck start_stage(bool is_decision, const DeadlineCheck& is_preempted) const;
 
@@ -121,7 +121,8 @@ class Replanner {
   std::optional<int64_t> traffic_start_us_;
   int64_t last_lossless_us_ = 0;
 
-  uint64_t term_ = 0;  // Of the last request.
+  uint64_t term_ = 0;                   // Of the last request.
+  std::optional<FencePlanner> fences_;  // Valid during update_plan, after the first version.
   SolveTrigger trigger_;
   std::optional<int64_t> search_due_us_;  // Since when a search has yielded to link events.
   // Routes have changed, or loads have needed a repair, since the background solver's last request.

@@ -10,7 +10,6 @@
 #include "controller/planner/level_plan.h"
 #include "controller/planner/overlap.h"
 #include "controller/planner/slice_search.h"
-#include "controller/planner/union_coverage.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -196,12 +195,6 @@ PlanImprovement OnlinePlanner::remove_overlaps(const ControlInput& input) {
     selection.add_levels(OrderScope::kRouted, levels, is_expired);
   }
   return {selection.build_plan(), assess_current_ranges(objective)};
-}
-
-std::vector<RouterId> OnlinePlanner::find_unreplaced_routers(const RangeAssignment& assignment,
-                                                             const RangeAssignment& former) const {
-  return list_unreplaced_routers(get_graph(), index_ranges(get_graph(), assignment),
-                                 index_ranges(get_graph(), former));
 }
 
 PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,

@@ -60,14 +60,13 @@ class OnlinePlanner {
   PlanImprovement improve_plan(const ControlInput& input, const StageTimer& start_stage);
   // Like improve_plan, but it changes only what removes the overlaps and fills the resulting gaps.
   PlanImprovement remove_overlaps(const ControlInput& input);
-  // The routers, ascending, of whose `former` ranges `assignment` lacks a part on some path.
-  std::vector<RouterId> find_unreplaced_routers(const RangeAssignment& assignment,
-                                                const RangeAssignment& former) const;
+
+  const ContextGraph& get_graph() const { return routes_.get_latest_graph(); }
+  const PlannerOptions& get_options() const { return options_; }
 
  private:
   class PlanSelection;
 
-  const ContextGraph& get_graph() const { return routes_.get_latest_graph(); }
   void update_model();
   PlanAssessment assess_current_ranges(const ControlObjective& objective);
   void add_search_result(const RangesByContext& start, const StageTimer& start_stage,

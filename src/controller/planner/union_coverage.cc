@@ -1,16 +1,13 @@
 #include "controller/planner/union_coverage.h"
 
 #include <algorithm>
-#include <set>
 
 #include "common/base/hash_ranges.h"
 #include "controller/planner/parallel_passes.h"
 #include "controller/planner/slice_masks.h"
 
 namespace flowstitch::controller {
-namespace {
 
-// Sets, for each vertex, the slices that have no owner on some path from it to `target`.
 void compute_uncovered_masks(const ContextGraph& graph, RouterId target,
                              std::span<const SliceMask> masks, SliceMasks& uncovered_masks) {
   uncovered_masks.assign(graph.get_vertex_count(), SliceMask());
@@ -20,6 +17,8 @@ void compute_uncovered_masks(const ContextGraph& graph, RouterId target,
     uncovered_masks[arc.tail] |= uncovered_masks[arc.head] & ~masks[id];
   }
 }
+
+namespace {
 
 // Both kinds of matrix are indexed by target * router_count + source.
 std::vector<double> compute_uncovered_shares(const ContextGraph& graph,
@@ -78,34 +77,6 @@ UnionCoverage compute_union_coverage(const PlanningProblem& problem,
     missing_flow_count += flow_counts[pair] * uncovered_shares[pair];
   }
   return {minimum, std::max(minimum, 1 - missing_flow_count / problem.total_flow_count)};
-}
-
-std::vector<RouterId> list_unreplaced_routers(const ContextGraph& graph, RangesByContext ranges,
-                                              const RangesByContext& former_ranges) {
-  // Both sets of ranges need the same slices.
-  const size_t former_offset = ranges.size();
-  ranges.insert(ranges.end(), former_ranges.begin(), former_ranges.end());
-  std::set<RouterId> routers;
-  SliceMasks downstream_masks;
-  SliceMasks upstream_masks;
-  for (const SliceGroup& group : SliceGroup::list_groups(ranges, graph.get_threads())) {
-    const SliceMasks masks = group.compute_masks(ranges, graph.get_threads());
-    for (const RouterId target : graph.get_endpoints().edge_routers) {
-      compute_uncovered_masks(graph, target, masks, downstream_masks);
-      upstream_masks.assign(graph.get_vertex_count(), SliceMask());
-      for (const RouterId source : graph.get_endpoints().edge_routers)
-        upstream_masks[graph.get_ingress_vertex(source)] = ~SliceMask();
-      const std::span<const ContextId> ids = graph.get_contexts_toward(target);
-      for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
-        const ContextArc arc = graph.get_arc(*id);
-        const SliceMask uncovered_mask = upstream_masks[arc.tail] & ~masks[*id];
-        upstream_masks[arc.head] |= uncovered_mask;
-        if (!(uncovered_mask & downstream_masks[arc.head] & masks[former_offset + *id]).is_empty())
-          routers.insert(graph.get_router(*id));
-      }
-    }
-  }
-  return {routers.begin(), routers.end()};
 }
 
 }  // namespace flowstitch::controller

@@ -1,7 +1,7 @@
 // Coverage where ranges overlap on some paths, so that widths cannot be added.
 #pragma once
 
-#include "controller/planner/planning_problem.h"
+#include "controller/planner/slice_masks.h"
 
 namespace flowstitch::controller {
 
@@ -14,9 +14,8 @@ struct UnionCoverage {
 // bound. Pairs are weighted by PlanInput::demands, or by a gravity model if there are none.
 UnionCoverage compute_union_coverage(const PlanningProblem& problem, const RangesByContext& ranges);
 
-// The routers, ascending, with a hash in `former_ranges` that `ranges` leave without an owner on a
-// path through that hash's context.
-std::vector<RouterId> list_unreplaced_routers(const ContextGraph& graph, RangesByContext ranges,
-                                              const RangesByContext& former_ranges);
+// Sets, for each vertex, the slices that have no owner on some path from it to `target`.
+void compute_uncovered_masks(const ContextGraph& graph, RouterId target,
+                             std::span<const SliceMask> masks, SliceMasks& uncovered_masks);
 
 }  // namespace flowstitch::controller

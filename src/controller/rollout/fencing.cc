@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "common/protocol/control.h"
-#include "common/protocol/range_table.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -15,12 +14,6 @@ constexpr int64_t kPublicationIntervalCount = 3;
 
 bool is_fenced(const Version& version, RouterId router) {
   return std::ranges::binary_search(version.get_info().fenced_routers(), router);
-}
-
-// The fence of an unreplaced router without former ranges continues, and refuses no batches.
-bool should_reinstate_ranges(const Version& version, RouterId router) {
-  return std::ranges::binary_search(version.get_info().unreplaced_routers(), router) &&
-         !decode_range_table(router, version.get_held_table(router)).empty();
 }
 
 }  // namespace
@@ -52,7 +45,8 @@ void Fencing::handle_tick(int64_t now_us) {
   const std::vector<VersionPointer>& versions = rollout_.get_versions();
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {
     if (is_widespread || rollout_.is_reachable(now_us, router) ||
-        (!versions.empty() && is_fenced(*versions.back(), router))) {
+        (!versions.empty() && is_fenced(*versions.back(), router) &&
+         !versions.back()->is_partly_fenced(router))) {
       restart_timeout(now_us, router);
     }
   }
@@ -67,8 +61,12 @@ bool Fencing::should_fence(int64_t now_us, RouterId router) const {
     return true;
   const Version& newest = *versions.back();
   if (!is_fenced(newest, router)) return !is_reachable && has_timed_out(now_us, router);
-  const bool should_end = is_reachable || should_reinstate_ranges(newest, router);
-  return !should_end || now_us < get_decision_us(now_us);
+  return !is_reachable || now_us < get_decision_us(now_us);
+}
+
+bool Fencing::should_extend_fence(int64_t now_us, RouterId router) const {
+  return rollout_.get_versions().back()->is_partly_fenced(router) &&
+         has_timed_out(now_us, router) && !rollout_.is_blocked(now_us);
 }
 
 // A version for the boundary defers all later ones, so it is planned as late as its delivery

@@ -16,12 +16,14 @@ class Fencing {
 
   void handle_summary(int64_t now_us, const pb::StoreSummary& summary);
   void handle_tick(int64_t now_us);
-  // Postpones the next attempt to fence `router`.
+  // Postpones the next attempt to move ranges of `router`.
   void restart_timeout(int64_t now_us, RouterId router) { last_reachable_us_[router] = now_us; }
 
   // Whether a version that is planned now fences `router`. A change of the result needs a cutover
   // at the next epoch boundary.
   bool should_fence(int64_t now_us, RouterId router) const;
+  // Whether it tries to move the ranges that the fenced `router` has kept, with such a cutover.
+  bool should_extend_fence(int64_t now_us, RouterId router) const;
 
  private:
   int64_t get_decision_us(int64_t now_us) const;
@@ -33,7 +35,7 @@ class Fencing {
   const RouterTracker& routers_;
   const Rollout& rollout_;
 
-  // Indexed by RouterId. A widespread outage and a fence count as reachable time.
+  // Indexed by RouterId. A widespread outage and a complete fence count as reachable time.
   std::vector<int64_t> last_reachable_us_;
   std::vector<Epoch> last_manifest_epochs_;  // Indexed by RouterId.
   Epoch summary_epoch_ = 0;

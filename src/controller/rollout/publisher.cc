@@ -21,6 +21,7 @@ bool needs_every_shard(const Version* previous, const Version& version) {
   if (previous == nullptr) return version.header.oldest_version() == version.get_number();
   const pb::VersionInfo& info = version.get_info();
   return !std::ranges::equal(previous->get_info().fenced_routers(), info.fenced_routers()) ||
+         std::ranges::count(info.takeover_versions(), info.version()) > 0 ||
          schedules_rotation(previous->get_info(), info);
 }
 
@@ -41,9 +42,11 @@ Publisher::Publisher(const ControllerConfig& config, const RouterTracker& router
       rollout_(rollout),
       timelines_(timelines),
       newest_version_(committed.empty() ? nullptr : committed.back()),
-      unsent_versions_(committed.begin(), committed.end()),
       committed_number_(committed.empty() ? 0 : committed.back()->get_number()),
-      inherited_versions_(committed) {}
+      inherited_versions_(committed) {
+  remove_withdrawn_versions(inherited_versions_);
+  unsent_versions_.assign(inherited_versions_.begin(), inherited_versions_.end());
+}
 
 Publisher::~Publisher() {
   for (const auto& [number, save] : saves_) saver_.forget_object(save.id);
@@ -90,7 +93,7 @@ bool Publisher::has_unavailable_shard(int64_t now_us) const {
       ++replica_counts[shard];
     }
   }
-  return std::ranges::min(replica_counts) < kQuorumSize ||
+  return withdrawn_number_ != 0 || std::ranges::min(replica_counts) < kQuorumSize ||
          std::ranges::any_of(saves_, [&](const auto& entry) {
            return has_elapsed(now_us, entry.second.start_us, kShardTimeoutUs);
          });
@@ -105,6 +108,7 @@ void Publisher::commit_version(const VersionPointer& version) {
   CHECK_INVARIANT(!newest_version_ || version->get_number() > newest_version_->get_number(),
                   "version {} is published after version {}", version->get_number(),
                   newest_version_->get_number());
+  withdrawn_number_ = 0;
   newest_version_ = version;
   unsent_versions_.push_back(version);
   election_.commit_version(version, [this, version](int64_t now_us) {
@@ -118,7 +122,7 @@ void Publisher::handle_summary(int64_t now_us, uint16_t collector,
                                const pb::StoreSummary& summary) {
   for (const std::string& content : summary.newer_versions()) {
     const uint32_t number = parse_stored_version(content).info().version();
-    if (newest_version_ && number <= newest_version_->get_number()) continue;
+    if (number <= get_last_number()) continue;
     log_warning("etcd lacks version {}; committing the collectors' copy", number);
     commit_version(decode_version(content));
   }
@@ -170,6 +174,25 @@ bool Publisher::can_send(const Version& version) const {
   return 2 * routers_.count_routers_with_version(version.get_number()) > config_.get_router_count();
 }
 
+// It is the only unsent version, because none is accepted behind one that waits for every shard.
+// Some shard has saved it, so later versions could be sent.
+void Publisher::withdraw_stalled_version(int64_t now_us) {
+  const std::vector<VersionPointer>& sent = rollout_.get_versions();
+  if (sent.empty() || unsent_versions_.size() != 1) return;
+  const auto save = saves_.find(newest_version_->get_number());
+  if (save == saves_.end() || !has_elapsed(now_us, save->second.start_us, kShardTimeoutUs) ||
+      !saver_.is_saved_on_any_shard(save->second.id)) {
+    return;
+  }
+  withdrawn_number_ = save->first;
+  log_warning("withdrawing version {}, because a shard has not saved it", withdrawn_number_);
+  timelines_.remove_version(withdrawn_number_);
+  saver_.forget_object(save->second.id);
+  saves_.erase(save);
+  unsent_versions_.clear();
+  newest_version_ = sent.back();
+}
+
 void Publisher::advance_versions(int64_t now_us) {
   update_saves(now_us);
   for (; has_unsent_versions() && can_send(*unsent_versions_.front());
@@ -180,6 +203,7 @@ void Publisher::advance_versions(int64_t now_us) {
     log_info("sending version {}, {:.3f} s after its cause", version->get_number(),
              convert_to_seconds(now_us - version->get_info().cause_us()));
   }
+  withdraw_stalled_version(now_us);
   deactivate_versions(now_us);
   if (rollout_.send_assignments(now_us, election_.get_passed_check())) election_.request_check();
 }

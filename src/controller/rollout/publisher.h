@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <map>
 #include <optional>
@@ -18,7 +19,8 @@ bool schedules_rotation(const pb::VersionInfo& previous, const pb::VersionInfo& 
 // Commits each deactivation before it is sent.
 //
 // One shard's quorum suffices for sending, and the saves on the others continue. The first version,
-// and one that changes a fence or schedules a key rotation, wait for every shard.
+// and one that changes a fence or schedules a key rotation, wait for every shard. If a shard
+// does not save the latter kind in time, it is withdrawn, and the next version states that.
 class Publisher {
  public:
   // `committed` are the versions that the term inherits. They may never have been saved.
@@ -33,6 +35,11 @@ class Publisher {
 
   // The newest version at any step; null if there is none.
   const VersionPointer& get_newest_version() const { return newest_version_; }
+  // The version that the next one must name as withdrawn, or 0.
+  uint32_t get_withdrawn_number() const { return withdrawn_number_; }
+  uint32_t get_last_number() const {
+    return std::max(withdrawn_number_, newest_version_ ? newest_version_->get_number() : 0);
+  }
   // Those at any step that are not deactivated, ascending.
   std::vector<VersionPointer> list_active_versions() const;
   bool has_unsent_versions() const { return !unsent_versions_.empty(); }
@@ -55,6 +62,7 @@ class Publisher {
   void update_saves(int64_t now_us);
   bool can_send(const Version& version) const;
   bool have_all_shards_answered(int64_t now_us) const;
+  void withdraw_stalled_version(int64_t now_us);
   void deactivate_versions(int64_t now_us);
 
   const ControllerConfig& config_;
@@ -65,7 +73,8 @@ class Publisher {
   TimelineTracker& timelines_;
 
   VersionPointer newest_version_;
-  std::deque<VersionPointer> unsent_versions_;      // Ascending.
+  std::deque<VersionPointer> unsent_versions_;  // Ascending.
+  uint32_t withdrawn_number_ = 0;
   uint32_t committed_number_ = 0;                   // Of the newest version in etcd.
   std::vector<VersionPointer> inherited_versions_;  // Until their saves start.
   std::map<uint32_t, Save> saves_;  // By number: the active versions that some shard may lack.

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "common/base/hash_ranges.h"
 #include "common/base/invariant.h"
 #include "common/protocol/range_table.h"
 
@@ -24,11 +23,8 @@ int64_t compute_retry_interval_us(const Timing& timing, int64_t pending_us) {
 }
 
 bool includes_ranges(RouterId router, const pb::RangeTable& table, const pb::RangeTable& subset) {
-  const std::vector<ContextRanges> contexts = decode_range_table(router, table);
-  return std::ranges::all_of(decode_range_table(router, subset), [&](const ContextRanges& entry) {
-    const auto other = std::ranges::find(contexts, entry.context, &ContextRanges::context);
-    return other != contexts.end() && subtract_ranges(entry.ranges, other->ranges).empty();
-  });
+  return subtract_contexts(decode_range_table(router, subset), decode_range_table(router, table))
+      .empty();
 }
 
 // The router ignores the ranges of the versions that it holds, so a deactivation is a few bytes.

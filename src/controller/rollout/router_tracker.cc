@@ -12,8 +12,8 @@ constexpr int64_t kSchedulingDelayUs = 700 * kMillisecondUs;
 
 RouterTracker::RouterTracker(const ControllerConfig& config)
     : epoch_us_(config.timing.epoch_us),
-      report_timeout_us_(kMaxMissedReportCount * get_report_interval_us(config.timing) +
-                         kSchedulingDelayUs) {
+      report_interval_us_(get_report_interval_us(config.timing)),
+      report_timeout_us_(kMaxMissedReportCount * report_interval_us_ + kSchedulingDelayUs) {
   for (const uint32_t budget : config.record_budgets) states_.push_back({.record_budget = budget});
 }
 
@@ -27,6 +27,7 @@ bool RouterTracker::add_report(int64_t now_us, RouterId router, const pb::Router
     return false;
   }
   state.has_reported = true;
+  state.is_stopped = false;
   state.last_report_us = now_us;
   state.incarnation = report.incarnation();
   state.sequence = report.sequence();
@@ -45,6 +46,17 @@ bool RouterTracker::add_report(int64_t now_us, RouterId router, const pb::Router
     state.retained_share = report.load().retained_share();
   }
   return true;
+}
+
+// A process that ends after its reports have ceased may have been cut off, and its successor too.
+void RouterTracker::find_stopped_routers(int64_t now_us, const Transport& transport) {
+  for (RouterId router = 0; router < states_.size(); ++router) {
+    RouterState& state = states_[router];
+    if (has_elapsed(now_us, state.last_report_us, report_interval_us_) &&
+        is_reporting(now_us, router)) {
+      state.is_stopped = transport.has_peer_closed({Role::kRouter, router});
+    }
+  }
 }
 
 size_t RouterTracker::count_routers_with_version(uint32_t version) const {

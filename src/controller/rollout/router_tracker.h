@@ -4,6 +4,7 @@
 #include <vector>
 
 #include "common/protocol/control.h"
+#include "common/protocol/state_machine.h"
 #include "controller/config/controller_config.h"
 
 namespace flowstitch::controller {
@@ -11,6 +12,7 @@ namespace flowstitch::controller {
 // The latest report of one router.
 struct RouterState {
   bool has_reported = false;
+  bool is_stopped = false;  // Its process ended after that report.
   int64_t last_report_us = 0;
   int64_t clock_offset_us = 0;  // See pb::RouterStatus.
   uint64_t incarnation = 0;
@@ -35,6 +37,8 @@ class RouterTracker {
   // Returns false, and changes nothing, if a later report has arrived already.
   bool add_report(int64_t now_us, RouterId router, const pb::RouterReport& report,
                   uint64_t started_check);
+  // Call on every tick.
+  void find_stopped_routers(int64_t now_us, const Transport& transport);
 
   const RouterState& get_state(RouterId router) const { return states_[router]; }
   bool is_reporting(int64_t now_us, RouterId router) const;
@@ -51,6 +55,7 @@ class RouterTracker {
 
  private:
   int64_t epoch_us_;
+  int64_t report_interval_us_;
   int64_t report_timeout_us_;
   std::vector<RouterState> states_;
 };

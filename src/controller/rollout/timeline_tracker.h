@@ -19,6 +19,7 @@ class TimelineTracker {
 
   // `version` holds the result of list_timelines(), so the ended timelines are no longer kept.
   void add_version(const Version& version);
+  void remove_version(uint32_t version) { entries_.erase(version); }
   // Keeps a former leader's timeline as it is, so that the next version stores it.
   void adopt_timeline(const pb::VersionTimeline& timeline);
   // Both ignore a version that add_version() has not received.

@@ -19,8 +19,8 @@ TEST(FenceTrackerTest, SlowClockCompletesNoFenceBeforeTheCutover) {
   const std::vector<VersionPointer> active = {encode_version(stored, {})};
   FenceTracker tracker(timing);
   tracker.set_oldest_version(stored.info(), timing.get_start_us(kFirstFencedEpoch - 2));
-  EXPECT_FALSE(is_complete_fence(tracker.list_fences(active, kFirstFencedEpoch - 1).at(0)));
-  EXPECT_TRUE(is_complete_fence(tracker.list_fences(active, kFirstFencedEpoch).at(0)));
+  EXPECT_FALSE(is_complete_fence(tracker.list_fences(active, kFirstFencedEpoch - 1).at(0).id));
+  EXPECT_TRUE(is_complete_fence(tracker.list_fences(active, kFirstFencedEpoch).at(0).id));
 }
 
 }  // namespace

@@ -38,6 +38,12 @@ class ModelCluster::Node : public Transport, public TaskExecutor, public EtcdCli
     });
   }
   size_t get_queued_bytes(NodeId /*destination*/) const override { return 0; }
+  std::optional<Release> get_peer_release(NodeId peer) const override {
+    return cluster_.former_release_nodes_.contains(peer) ? Release::kVersion6 : kCurrentRelease;
+  }
+  bool has_peer_closed(NodeId peer) const override {
+    return cluster_.stopped_nodes_.contains(peer);
+  }
 
   void submit_task(std::function<void()> task,
                    std::function<void(int64_t)> handle_completion) override {

@@ -55,6 +55,13 @@ class ModelCluster {
   void set_controller_clock_offset(int64_t offset_us) { controller_offset_us_ = offset_us; }
   void set_surge(std::vector<Demand> added_demands);
   void set_partitioned(NodeId node, bool is_partitioned);
+  // Like a partition, but the node's connections close.
+  void stop_node(NodeId node) {
+    stopped_nodes_.insert(node);
+    set_partitioned(node, true);
+  }
+  // Only the handshakes change.
+  void set_former_release(NodeId node) { former_release_nodes_.insert(node); }
   // Partitions two of its replicas, and makes its quorum reads fail.
   void set_shard_quorum(uint16_t shard, bool has_quorum);
   void restart_controller(uint16_t index);
@@ -92,6 +99,8 @@ class ModelCluster {
   int64_t controller_offset_us_ = 0;
   std::multimap<int64_t, std::function<void()>> events_;
   std::set<NodeId> partitioned_nodes_;
+  std::set<NodeId> stopped_nodes_;
+  std::set<NodeId> former_release_nodes_;
   std::map<NodeId, std::unique_ptr<Node>> nodes_;
   MemoryEtcd etcd_;
   std::map<uint16_t, MemoryObjectStore> stores_;                      // By shard.

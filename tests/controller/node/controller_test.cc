@@ -4,6 +4,7 @@
 #include "common/base/hash_ranges.h"
 #include "common/base/log.h"
 #include "common/protocol/fence.h"
+#include "common/protocol/range_table.h"
 #include "controller/rollout/version_limits.h"
 #include "tests/controller/model/model_cluster.h"
 
@@ -91,6 +92,52 @@ class ControllerTest : public testing::Test {
         cluster_->get_store().read_local(epoch)->objects, [&](const StoredObject& object) {
           return is_fence_for_router(object.id, router) && is_complete_fence(object.id);
         });
+  }
+
+  HashRanges get_refused_ranges(Epoch epoch, const Context& context) const {
+    HashRanges refused;
+    const EpochSnapshotPointer snapshot = cluster_->get_store().read_local(epoch);
+    for (const auto& [id, content] : snapshot->objects) {
+      if (!is_fence_for_router(id, context.router)) continue;
+      if (is_complete_fence(id)) return get_all_hashes();
+      if (!is_partial_fence(id)) continue;
+      const auto moved = decode_range_table(context.router, decode_partial_fence(content.view()));
+      refused = unite_ranges(refused, find_context_ranges(moved, context));
+    }
+    return refused;
+  }
+
+  // Runs one epoch. On each path, the records that the collectors accept must then have each hash
+  // once. Returns the mean share of a path that `silent_routers` keep.
+  double run_epoch_and_check_paths(const std::set<RouterId>& silent_routers) {
+    cluster_->run_epochs(0.75);
+    const std::vector<Demand> demands = make_config().demands;
+    double kept_share = 0;
+    for (const auto& [source, target, flow_count] : demands) {
+      for (RouterId core = 0; core < kCoreCount; ++core) {
+        HashRanges covered;
+        uint64_t hash_count = 0;
+        for (const Context& context : {Context{kNoRouter, source, core},
+                                       {source, core, target},
+                                       {core, target, kNoRouter}}) {
+          const HashRanges accepted =
+              subtract_ranges(cluster_->get_router(context.router).get_ranges(context),
+                              get_refused_ranges(cluster_->get_epoch(), context));
+          covered = unite_ranges(covered, accepted);
+          hash_count += count_hashes(accepted);
+          if (silent_routers.contains(context.router)) kept_share += compute_hash_share(accepted);
+        }
+        EXPECT_EQ(covered, get_all_hashes()) << source << ", " << core << ", " << target;
+        EXPECT_EQ(hash_count, kHashSpaceSize) << source << ", " << core << ", " << target;
+      }
+    }
+    cluster_->run_epochs(0.25);
+    return kept_share / static_cast<double>(kCoreCount * demands.size());
+  }
+
+  void partition_routers(const std::set<RouterId>& routers, bool is_partitioned) {
+    for (const RouterId router : routers)
+      cluster_->set_partitioned({Role::kRouter, router}, is_partitioned);
   }
 
   void fence_core() {
@@ -426,14 +473,62 @@ TEST_F(ControllerTest, RefusesNoBatchesWhileAShardPreventsTheRangesFromMoving) {
   }
 }
 
-TEST_F(ControllerTest, RefusesNoBatchesIfAPathHasOnlyUnreachableRouters) {
-  for (const RouterId router : {kCore, kSource, kTarget}) {
-    cluster_->set_partitioned({Role::kRouter, router}, true);
-  }
-  cluster_->run_epochs(7);
+TEST_F(ControllerTest, FenceMovesOnlyTheRangesThatGainAnOwnerOnEveryPath) {
+  const std::set<RouterId> routers = {kCore, kSource, kTarget};
+  partition_routers(routers, true);
+  const double former_share = run_epoch_and_check_paths(routers);
+  cluster_->run_epochs(5);
+  for (int index = 0; index < 8; ++index)
+    EXPECT_LT(run_epoch_and_check_paths(routers), 0.6 * former_share);
   EXPECT_EQ(compute_min_coverage(), 1);
+  const Epoch epoch = cluster_->get_epoch() - 1;
+  EXPECT_TRUE(get_refused_ranges(epoch, {kSource, kCore, kTarget}).empty());
+  EXPECT_FALSE(get_refused_ranges(epoch, {kTarget + 1, kCore, kTarget + 2}).empty());
+
+  partition_routers(routers, false);
+  run_without_gaps(3);
+  EXPECT_FALSE(is_core_fenced(cluster_->get_epoch() - 1));
+}
+
+TEST_F(ControllerTest, RouterOfTheFormerReleaseKeepsAllOrNoneOfItsRanges) {
+  const std::set<RouterId> routers = {kCore, kSource, kTarget};
+  cluster_->set_former_release(kCoreNode);
+  partition_routers(routers, true);
+  cluster_->run_epochs(6);
+  run_epoch_and_check_paths(routers);
   EXPECT_FALSE(run_epoch_and_check_core_share());
-  EXPECT_FALSE(are_batches_refused(cluster_->get_epoch() - 1, kSource));
+  EXPECT_TRUE(is_core_fenced(cluster_->get_epoch() - 1));
+}
+
+TEST_F(ControllerTest, PartlyFencedRouterDelaysAKeyRotation) {
+  partition_routers({kCore, kSource, kTarget}, true);
+  cluster_->run_epochs(6);
+  request_hash_key(cluster_->get_etcd(), 2);
+  for (RouterId router = 0; router < kRouterCount; ++router)
+    cluster_->get_router(router).add_hash_key(2);
+  cluster_->run_epochs(3);
+  EXPECT_FALSE(find_version("key_rotation"));
+}
+
+TEST_F(ControllerTest, AllRangesOfStoppedProcessesMove) {
+  for (const RouterId router : {kCore, kSource, kTarget})
+    cluster_->stop_node({Role::kRouter, router});
+  cluster_->run_epochs(6);
+  for (const RouterId router : {kCore, kSource, kTarget}) {
+    EXPECT_TRUE(are_batches_refused(cluster_->get_epoch() - 1, router));
+    cluster_->restart_router(router);
+  }
+  EXPECT_EQ(cluster_->compute_coverage({kTarget + 1, kCore, kTarget + 2}), 1);
+  EXPECT_EQ(cluster_->compute_coverage({kSource, kCore + 1, kTarget}), 1);
+}
+
+TEST_F(ControllerTest, ProcessThatEndsDuringAPartitionCountsAsSilent) {
+  const std::set<RouterId> routers = {kCore, kSource, kTarget};
+  partition_routers(routers, true);
+  cluster_->run_epochs(1);
+  for (const RouterId router : routers) cluster_->stop_node({Role::kRouter, router});
+  cluster_->run_epochs(5);
+  EXPECT_GT(run_epoch_and_check_paths(routers), 0);
 }
 
 TEST_F(ControllerTest, ShareMovesWholeAlthoughItOverflowsTheOtherTables) {
@@ -447,18 +542,29 @@ TEST_F(ControllerTest, ShareMovesWholeAlthoughItOverflowsTheOtherTables) {
   EXPECT_LT(find_version("fence").value().min_coverage(), 1);
 }
 
-TEST_F(ControllerTest, FenceIsSuspendedWhileNoOtherRouterCanOwnAPartOfTheShare) {
+TEST_F(ControllerTest, FencedRouterRegainsThePartOfItsShareThatNoOtherRouterCanOwn) {
+  const Context context{kSource, kCore, kTarget};
+  const HashRanges share = cluster_->get_router(kCore).get_ranges(context);
+  ASSERT_FALSE(share.empty());
   fence_core();
   for (const RouterId router : {kSource, kTarget})
     request_drain(cluster_->get_etcd(), router, true);
-  cluster_->run_epochs(0.75);
-  EXPECT_FALSE(are_batches_refused(cluster_->get_epoch()));
-  // A known issue: until this epoch ends, the other routers record a part of the share too.
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(cluster_->get_status().versions(0).fenced_routers_size(), 0),
-                          "fenced_routers_size");
-  cluster_->run_epochs(0.25);
-  EXPECT_FALSE(run_epoch_and_check_core_share());
-  EXPECT_EQ(cluster_->get_status().routers(kCore).state(), "unreachable");
+  for (int index = 0; index < 5; ++index) {
+    cluster_->run_epochs(0.75);
+    // The collectors refuse exactly the part of the share that the edge routers record.
+    for (const auto& [source, target, flow_count] : make_config().demands) {
+      const Context transit{source, kCore, target};
+      const HashRanges held = cluster_->get_router(kCore).get_ranges(transit);
+      const HashRanges others =
+          unite_ranges(cluster_->get_router(source).get_ranges({kNoRouter, source, kCore}),
+                       cluster_->get_router(target).get_ranges({kCore, target, kNoRouter}));
+      EXPECT_EQ(intersect_ranges(held, others),
+                intersect_ranges(held, get_refused_ranges(cluster_->get_epoch(), transit)))
+          << "from " << source << " to " << target << " in epoch " << index;
+    }
+    EXPECT_TRUE(get_refused_ranges(cluster_->get_epoch(), context).empty());
+    cluster_->run_epochs(0.25);
+  }
   for (const RouterId router : {kSource, kTarget})
     request_drain(cluster_->get_etcd(), router, false);
   cluster_->run_epochs(4);
@@ -500,16 +606,16 @@ TEST_F(ControllerTest, FencesNoRouterWhileMostAreUnreachableOrReconnecting) {
     }
     EXPECT_FALSE(find_version("fence"));
   };
-  const auto partition_routers = [&](RouterId count) {
+  const auto partition_first_routers = [&](RouterId count) {
     for (RouterId router = 0; router < kRouterCount; ++router) {
       cluster_->set_partitioned({Role::kRouter, router}, router < count);
     }
   };
-  partition_routers(kRouterCount);
+  partition_first_routers(kRouterCount);
   run_without_fences(5);
-  partition_routers(kRouterCount - 2);
+  partition_first_routers(kRouterCount - 2);
   run_without_fences(4);
-  partition_routers(1);
+  partition_first_routers(1);
   run_without_fences(2);
   cluster_->run_epochs(2);
   EXPECT_TRUE(find_version("fence"));
@@ -740,15 +846,38 @@ TEST_F(TwoShardControllerTest, FenceThatIsPlannedAsAShardFailsBlocksNoRepair) {
   cluster_->set_shard_quorum(1, false);
   cluster_->run_epochs(1);
   cluster_->set_topology(make_config().topology);
-  const auto expect_answered_event = [&] {
-    EXPECT_EQ(cluster_->get_status().versions().rbegin()->link_event_count(), 1);
-  };
+  run_without_gaps(0.1);
+  EXPECT_EQ(cluster_->get_status().versions().rbegin()->link_event_count(), 1);
+  // No router has received the fence's version, and no leader sends it later.
+  for (uint16_t index = 0; index < 3; ++index) cluster_->restart_controller(index);
   cluster_->run_epochs(1);
-  // A known issue: the fence's version waits for the shard, and all later versions wait for it.
-  EXPECT_NONFATAL_FAILURE(expect_answered_event(), "link_event_count");
+  EXPECT_FALSE(run_epoch_and_check_core_share());
   cluster_->set_shard_quorum(1, true);
-  cluster_->run_epochs(1);
-  expect_answered_event();
+  cluster_->run_epochs(5);
+  EXPECT_TRUE(run_epoch_and_check_core_share());
+}
+
+TEST_F(TwoShardControllerTest, ReturnThatIsPlannedAsAShardFailsBlocksNoRepair) {
+  const auto start_return = [&] {
+    fence_core();
+    cluster_->set_partitioned(kCoreNode, false);
+  };
+  start_return();
+  cluster_->run_epochs(2);
+  const int64_t return_us = find_version("return").value().commit_us();
+  SetUp();
+  start_return();
+  while (cluster_->get_time_us() < return_us - kSecondUs) cluster_->run_step();
+  cluster_->set_shard_quorum(1, false);
+  cluster_->set_topology(make_config().topology);
+  run_without_gaps(1);
+  cluster_->set_topology(make_config().topology);
+  run_without_gaps(0.1);
+  EXPECT_EQ(cluster_->get_status().versions().rbegin()->link_event_count(), 2);
+  EXPECT_EQ(cluster_->get_status().routers(kCore).state(), "fenced");
+  cluster_->set_shard_quorum(1, true);
+  run_without_gaps(3);
+  EXPECT_EQ(cluster_->get_status().routers(kCore).state(), "active");
 }
 
 TEST_F(TwoShardControllerTest, ReturningShardConfirmsOnlyTheCurrentVersionWithoutALeader) {
