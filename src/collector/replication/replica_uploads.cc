@@ -26,6 +26,11 @@ bool is_authorized(NodeId writer, const ObjectId& id) {
   return writer.role == Role::kController && id.kind == ObjectKind::kVersion;
 }
 
+// A manifest is sent only after its batches are saved, so it duplicates no neighbor's record.
+bool is_subject_to_fences(const ObjectId& id) {
+  return id.kind == ObjectKind::kBatch && (id.sequence & kExemptBatchFlag) == 0;
+}
+
 // The oldest unexpired epoch is kept only as the predecessor of the next one.
 bool is_unserved(Epoch epoch, Epoch first_unexpired_epoch) {
   return first_unexpired_epoch > kFirstTimedEpoch && epoch <= first_unexpired_epoch;
@@ -72,6 +77,7 @@ void Replica::answer_upload(int64_t now_us, NodeId source, const ObjectId& id,
                                shards_.get_shard_count(id.epoch + 1));
     }
     if (is_refused(id)) return send_upload_reply(source, id, pb::UploadReply::REFUSED);
+    if (defer_to_partial_fences(source, id)) return;
     // A replica that is cut off from both peers may have missed the revision that adds a shard.
     if (is_router_object(id) && !peer_states_.has_state_since(timing_.get_start_us(id.epoch))) {
       uploads_awaiting_peer_[{id, source}] = {now_us, upload.size()};
@@ -179,12 +185,30 @@ bool Replica::can_acknowledge(Epoch epoch) const {
 
 bool Replica::is_refused(const ObjectId& id) {
   if (id.epoch < store_.get_first_shard_epoch()) return true;
-  // A manifest is sent only after its batches are saved, so it duplicates no neighbor's record.
-  if (id.kind != ObjectKind::kBatch || (id.sequence & kExemptBatchFlag) != 0) return false;
+  if (!is_subject_to_fences(id)) return false;
   return std::ranges::any_of(
       store_.list_ids(id.epoch, ObjectKind::kFence), [&](const ObjectId& fence) {
         return is_fence_for_router(fence, id.source) && is_complete_fence(fence);
       });
+}
+
+// Returns true if it has replied. An added shard does not serve the epoch before its first one, so it
+// leaves the decision to the batch's own shard.
+bool Replica::defer_to_partial_fences(NodeId writer, const ObjectId& id) {
+  if (!is_subject_to_fences(id) || id.epoch < shards_.first_epochs[shard_]) return false;
+  std::vector<ObjectId> fence_ids = store_.list_ids(id.epoch, ObjectKind::kFence);
+  std::erase_if(fence_ids, [&](const ObjectId& fence) {
+    return !is_fence_for_router(fence, id.source) || !is_partial_fence(fence);
+  });
+  if (fence_ids.empty()) return false;
+  pb::UploadReply reply = make_upload_reply(id, pb::UploadReply::DEFERRED);
+  for (const ObjectId& fence_id : fence_ids) {
+    if (const std::optional<ObjectRecord> fence = store_.read_verified_object(fence_id))
+      reply.add_partial_fences(fence->content.data(), fence->content.size());
+  }
+  credits_.remove_offer(id);
+  transport_.send_message(writer, make_message(Channel::kUpload, reply));
+  return true;
 }
 
 // Spares the writers the wait for their next probe, which renews an entry.

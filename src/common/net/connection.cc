@@ -35,7 +35,7 @@ Connection::Connection(asio::ip::tcp::socket socket, asio::ssl::context& tls_con
 template <typename Continuation>
 auto Connection::make_handler(Continuation continuation) {
   return [self = shared_from_this(), continuation](ErrorCode error, const auto&... result) -> void {
-    if (error) self->close_socket(error.message());
+    if (error) self->close_after_error(error);
     if (!self->is_closed_) continuation(result...);
   };
 }
@@ -98,13 +98,20 @@ void Connection::check_peer_key() {
 
 void Connection::close_socket(const std::string& reason) {
   if (std::exchange(is_closed_, true)) return;
-  is_established_ = false;
   ErrorCode error;
+  // A reset, so that the peer does not take this for the end of the process.
+  if (std::exchange(is_established_, false) && !has_peer_closed_)
+    stream_.next_layer().set_option(asio::socket_base::linger(true, 0), error);
   stream_.next_layer().close(error);
   timer_.cancel();
   asio::dispatch(observer_.get_executor(), [self = shared_from_this(), reason] {
     self->observer_.handle_close(*self, reason);
   });
+}
+
+void Connection::close_after_error(ErrorCode error) {
+  if (is_established_) has_peer_closed_ = error == asio::ssl::error::stream_truncated;
+  close_socket(error.message());
 }
 
 void Connection::resolve_address() {
@@ -206,7 +213,7 @@ void Connection::continue_body(asio::mutable_buffer remainder) {
   ErrorCode error;
   while (remainder.size() > 0 && !error) remainder += stream_.read_some(remainder, error);
   if (!error) return deliver_message();
-  if (error != asio::error::would_block) return close_socket(error.message());
+  if (error != asio::error::would_block) return close_after_error(error);
   stream_.async_read_some(remainder, make_handler([this, remainder](size_t read_bytes) {
                             continue_body(remainder + read_bytes);
                           }));

@@ -58,6 +58,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void set_peer_index(uint16_t index) { peer_->index = index; }
   // Valid once the handshake has ended.
   Release get_release() const { return release_; }
+  // Valid once it has closed: the peer's kernel ended the stream in order.
+  bool has_peer_closed() const { return has_peer_closed_; }
   const Address& get_remote_address() const { return remote_address_; }
 
  private:
@@ -74,6 +76,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   auto make_handler(Continuation continuation);
 
   void close_socket(const std::string& reason);
+  void close_after_error(ErrorCode error);
   void resolve_address();
   void connect_socket();
   void finish_connect(ErrorCode error);
@@ -97,6 +100,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::vector<asio::ip::tcp::endpoint> endpoints_;  // The one being connected, then untried ones.
   bool is_established_ = false;
   bool is_closed_ = false;
+  bool has_peer_closed_ = false;
   uint32_t received_segment_count_ = 0;
   int64_t last_segment_us_ = 0;  // When close_if_silent last saw that count change.
   FramePrefix incoming_prefix_;

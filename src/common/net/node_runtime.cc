@@ -69,6 +69,8 @@ class NodeRuntime::Implementation final : public Transport {
     return transport_.get_peer_release(peer);
   }
 
+  bool has_peer_closed(NodeId peer) const override { return transport_.has_peer_closed(peer); }
+
   void run(const std::vector<StateMachine*>& machines, int64_t tick_interval_us) {
     machines_ = machines;
     std::optional<MetricsServer> metrics_server;

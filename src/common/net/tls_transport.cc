@@ -119,6 +119,11 @@ std::optional<Release> TlsTransport::get_peer_release(NodeId peer) const {
   return entry == peers_.end() ? std::nullopt : entry->second.release;
 }
 
+bool TlsTransport::has_peer_closed(NodeId peer) const {
+  const auto entry = peers_.find(peer);
+  return entry != peers_.end() && !entry->second.connection && entry->second.has_closed;
+}
+
 void TlsTransport::collect_metrics(Metrics& metrics) const {
   metrics.push_back({"revoked_keys", "Node keys that this node refuses",
                      static_cast<double>(revoked_key_count_)});
@@ -198,6 +203,7 @@ void TlsTransport::handle_close(const Connection& connection, const std::string&
       std::clamp(deployment_->timing.epoch_us / 20, kMinBackoffUs, kMaxBackoffUs);
   peer.backoff_us = std::clamp(2 * peer.backoff_us, kMinBackoffUs, max_backoff_us);
   peer.next_connect_us = read_clock_us(CLOCK_MONOTONIC) + peer.backoff_us;
+  peer.has_closed = connection.has_peer_closed();
   peer.connection.reset();
 }
 

@@ -25,6 +25,7 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   void send_message(NodeId destination, Message message) override;
   size_t get_queued_bytes(NodeId destination) const override;
   std::optional<Release> get_peer_release(NodeId peer) const override;
+  bool has_peer_closed(NodeId peer) const override;
   void collect_metrics(Metrics& metrics) const;
   // Applies changes of access.toml. Call it at least once per second.
   void close_revoked_connections();
@@ -40,6 +41,7 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   struct Peer {
     std::shared_ptr<Connection> connection;
     std::vector<std::shared_ptr<Connection>> copy_connections;
+    bool has_closed = false;
     std::optional<Release> release;
     int64_t backoff_us = 0;
     int64_t next_connect_us = 0;  // By the monotonic clock.

@@ -1,12 +1,10 @@
 #include "common/upload/batch_splitter.h"
 
 #include <algorithm>
-#include <set>
 
 #include "common/batch/batch_reader.h"
 #include "common/batch/shard.h"
 #include "common/protocol/fence.h"
-#include "common/protocol/manifest.pb.h"
 
 namespace flowstitch {
 namespace {
@@ -39,10 +37,10 @@ void split_batch(const StoredObject& batch, uint32_t first_sequence, const Uploa
   }
 }
 
-StoredObject replace_batch_references(const StoredObject& object,
-                                      const std::set<uint32_t>& replaced_sequences,
-                                      const std::vector<UploadObject>& batches) {
-  auto manifest = parse_proto<pb::Manifest>(object.content.view());
+}  // namespace
+
+void replace_batch_references(const std::set<uint32_t>& replaced_sequences,
+ const std::vector<UploadObject>& batches, pb::Manifest& manifest) {
   auto& references = *manifest.mutable_batches();
   const auto is_replaced = [&](const pb::BatchReference& reference) {
     return replaced_sequences.contains(reference.sequence());
@@ -55,10 +53,7 @@ StoredObject replace_batch_references(const StoredObject& object,
     reference.set_shard(batch.shard);
     reference.set_record_count(batch.record_count);
   }
-  return {object.id, SharedBytes(manifest.SerializeAsString())};
 }
-
-}  // namespace
 
 std::vector<UploadObject> split_batches(const std::vector<StoredObject>& objects,
                                         uint32_t first_sequence, const UploaderOptions& options) {
@@ -69,7 +64,9 @@ std::vector<UploadObject> split_batches(const std::vector<StoredObject>& objects
       split_batch(object, first_sequence, options, results);
       replaced_sequences.insert(object.id.sequence);
     } else {
-      results.push_back({replace_batch_references(object, replaced_sequences, results)});
+      auto manifest = parse_proto<pb::Manifest>(object.content.view());
+ replace_batch_references(replaced_sequences, results, manifest);
+ results.push_back({{object.id, SharedBytes(manifest.SerializeAsString())}});
     }
   }
   for (UploadObject& result : results) result.known_shard_count = options.shards.get_shard_count();

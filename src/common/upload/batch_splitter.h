@@ -1,10 +1,15 @@
 #pragma once
 
+#include <set>
 #include <vector>
 
+#include "common/protocol/manifest.pb.h"
 #include "common/upload/uploader.h"
 
 namespace flowstitch {
+
+void replace_batch_references(const std::set<uint32_t>& replaced_sequences,
+ const std::vector<UploadObject>& batches, pb::Manifest& manifest);
 
 // Divides the batches among `objects`, which belong to one epoch of one router process, between the
 // shards of `options`. A manifest, which must come last, then lists the new batches instead. Their

@@ -210,6 +210,12 @@ void Uploader::handle_message(int64_t now_us, NodeId source, const Message& mess
       reply.status() == pb::UploadReply::REFUSED,
       reply.expected_shard_count() != 0 && reply.expected_shard_count() != upload.info.shard_count};
   may_have_split_ |= needs_split(upload.info);
+  if (!reply.partial_fences().empty() && !upload.early_content) {
+    groups_.at(upload.group_id)
+        .partial_fences.insert(reply.partial_fences().begin(), reply.partial_fences().end());
+    upload.replies[source.index].has_partial_fence = may_have_split_ = true;
+    last_delayed_epoch_ = std::max(last_delayed_epoch_, upload.info.id.epoch);
+  }
   update_transfer(now_us, source.index, upload, reply);
   evaluate_replies(now_us, upload);
   send_queued(now_us);

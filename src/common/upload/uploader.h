@@ -6,6 +6,7 @@
 #include <set>
 
 #include "common/base/shard_layout.h"
+#include "common/flow/flow_hash.h"
 #include "common/protocol/state_machine.h"
 #include "common/upload/spool.h"
 #include "common/upload/transfer_queue.h"
@@ -28,6 +29,10 @@ struct UploaderOptions {
   std::optional<uint16_t> source;
   // The objects of this long a period, up to the newest one, may exceed max_spool_bytes.
   int64_t min_spool_period_us = 0;
+  // Returns the keys by their ids, for the batches of a partial fence. May throw Error.
+  std::function<std::map<uint32_t, HashKey>()> load_hash_keys = [] {
+    return std::map<uint32_t, HashKey>();
+  };
 };
 
 struct UploadObject {
@@ -89,6 +94,7 @@ class Uploader final : public StateMachine {
     uint64_t acknowledged_incarnation = 0;  // 0 without a valid acknowledgement.
     bool is_refusal = false;
     bool expects_other_shard_count = false;
+    bool has_partial_fence = false;
   };
 
   struct Upload {
@@ -110,6 +116,7 @@ class Uploader final : public StateMachine {
     bool has_logged_read_error = false;
     std::vector<ObjectId> waiting_manifests;
     int64_t finished_us = 0;
+    std::set<std::string> partial_fences;  // The contents that replicas have sent.
   };
 
   struct Collector {
@@ -156,6 +163,11 @@ class Uploader final : public StateMachine {
   bool can_split_group(Spool::GroupId group_id) const;
   void start_next_split(int64_t now_us);
   void start_split(int64_t now_us, Spool::GroupId group_id);
+  bool can_cut_group(Spool::GroupId group_id) const;
+  void start_cut(int64_t now_us, Spool::GroupId group_id);
+  // Runs `make_objects` on the executor. It fails if it throws Error or returns nothing.
+  void replace_group(Spool::GroupId group_id, std::function<std::vector<UploadObject>()> make_objects,
+                     std::function<void(int64_t now_us)> handle_failure);
 
   UploaderOptions options_;
   Transport& transport_;
@@ -172,7 +184,7 @@ class Uploader final : public StateMachine {
   // The latest epoch that was loaded from the spool, refused, or added behind an unsaved one.
   Epoch last_delayed_epoch_ = 0;
   std::map<uint64_t, Epoch> first_manifest_epochs_;  // Of add_objects, by incarnation.
-  bool may_have_split_ = false;                      // A reply may have made can_split_group true.
+  bool may_have_split_ = false;                      // A reply may allow a split or a cut.
   bool is_splitting_ = false;
 };
 

@@ -44,6 +44,7 @@ void Uploader::start_next_split(int64_t now_us) {
   for (auto entry = groups_.rbegin(); entry != groups_.rend(); ++entry) {
     try {
       if (can_split_group(entry->first)) return start_split(now_us, entry->first);
+      if (can_cut_group(entry->first)) return start_cut(now_us, entry->first);
     } catch (const Error& error) {
       log_read_error(entry->first, error.what());  // The reply to a probe repeats the split.
     }
@@ -65,20 +66,31 @@ void Uploader::start_split(int64_t now_us, Spool::GroupId group_id) {
     if (!content) return drop_group(now_us, group_id, "the spool is damaged");
     objects.push_back({upload.info.id, *content});
   }
+  replace_group(
+      group_id,
+      [objects = std::move(objects), first_sequence, options = options_] {
+        return split_batches(objects, first_sequence, options);
+      },
+      [this, group_id](int64_t end_us) { drop_group(end_us, group_id, "it is malformed"); });
+}
+
+void Uploader::replace_group(Spool::GroupId group_id,
+                             std::function<std::vector<UploadObject>()> make_objects,
+                             std::function<void(int64_t now_us)> handle_failure) {
   is_splitting_ = true;
   const auto results = std::make_shared<std::vector<UploadObject>>();
   executor_->submit_task(
-      [results, objects = std::move(objects), first_sequence, options = options_] {
+      [results, make_objects = std::move(make_objects)] {
         try {
-          *results = split_batches(objects, first_sequence, options);
+          *results = make_objects();
         } catch (const Error& error) {
           log_error("{}", error.what());
         }
       },
-      [this, results, group_id](int64_t end_us) {
+      [this, results, group_id, handle_failure = std::move(handle_failure)](int64_t end_us) {
         is_splitting_ = false;
         if (!groups_.contains(group_id)) return;
-        if (results->empty()) return drop_group(end_us, group_id, "it is malformed");
+        if (results->empty()) return handle_failure(end_us);
         // The new file is written first. After a crash between both steps, it replaces the other.
         forget_group(group_id);
         add_group(end_us, std::move(*results));

@@ -131,17 +131,19 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
       event_log->log_saved_batch(result.id, result.record_count);
     }
   };
+  std::string node_directory = deployment.get_node_directory(self);
+  UploaderOptions uploader_options = get_uploader_options(options, deployment, self.index);
+  uploader_options.load_hash_keys = [&] { return load_hash_keys(node_directory); };
   std::optional<Uploader> uploader;  // Outlives the executor.
   WorkerExecutor executor(runtime);
-  uploader.emplace(get_uploader_options(options, deployment, self.index), runtime.get_transport(),
+  uploader.emplace(uploader_options, runtime.get_transport(),
                    handle_result, disk.get(), &executor);
 
-  std::string node_directory = deployment.get_node_directory(self);
   Router* recording_router = nullptr;
   RouterEnvironment environment{
       .transport = runtime.get_transport(),
       .source = *capture.source,
-      .load_hash_keys = [&] { return load_hash_keys(node_directory); },
+      .load_hash_keys = uploader_options.load_hash_keys,
       .handle_closed_epoch =
           [&](int64_t now_us, std::vector<UploadObject> objects) {
             phase_timer.record_phase(now_us, objects.back().object.id.epoch,
