@@ -108,7 +108,6 @@ class Replica final : public StateMachine {
   bool has_other_first_epoch(const ObjectId& id, std::string_view content) const;
   bool is_deferred(int64_t now_us, const ObjectId& id);
   bool is_refused(const ObjectId& id);
-  bool defer_to_partial_fences(NodeId writer, const ObjectId& id);
   bool can_acknowledge(Epoch epoch) const;
   void request_deferred_uploads(int64_t now_us);
   void send_acknowledgements();

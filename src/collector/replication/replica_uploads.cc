@@ -31,6 +31,15 @@ bool is_subject_to_fences(const ObjectId& id) {
   return id.kind == ObjectKind::kBatch && (id.sequence & kExemptBatchFlag) == 0;
 }
 
+std::vector<ObjectId> list_partial_fences(LocalStore& store, const ObjectId& id) {
+  if (!is_subject_to_fences(id)) return {};
+  std::vector<ObjectId> fence_ids = store.list_ids(id.epoch, ObjectKind::kFence);
+  std::erase_if(fence_ids, [&](const ObjectId& fence) {
+    return !is_fence_for_router(fence, id.source) || !is_partial_fence(fence);
+  });
+  return fence_ids;
+}
+
 // The oldest unexpired epoch is kept only as the predecessor of the next one.
 bool is_unserved(Epoch epoch, Epoch first_unexpired_epoch) {
   return first_unexpired_epoch > kFirstTimedEpoch && epoch <= first_unexpired_epoch;
@@ -77,7 +86,17 @@ void Replica::answer_upload(int64_t now_us, NodeId source, const ObjectId& id,
                                shards_.get_shard_count(id.epoch + 1));
     }
     if (is_refused(id)) return send_upload_reply(source, id, pb::UploadReply::REFUSED);
-    if (defer_to_partial_fences(source, id)) return;
+    // An added shard does not serve the epoch before its first one, so the batch's own decides.
+    if (const std::vector<ObjectId> fence_ids = list_partial_fences(store_, id);
+        !fence_ids.empty() && id.epoch >= shards_.first_epochs[shard_]) {
+      pb::UploadReply reply = make_upload_reply(id, pb::UploadReply::DEFERRED);
+      for (const ObjectId& fence_id : fence_ids) {
+        if (const std::optional<ObjectRecord> fence = store_.read_verified_object(fence_id))
+          reply.add_partial_fences(fence->content.data(), fence->content.size());
+      }
+      credits_.remove_offer(id);
+      return transport_.send_message(source, make_message(Channel::kUpload, reply));
+    }
     // A replica that is cut off from both peers may have missed the revision that adds a shard.
     if (is_router_object(id) && !peer_states_.has_state_since(timing_.get_start_us(id.epoch))) {
       uploads_awaiting_peer_[{id, source}] = {now_us, upload.size()};
@@ -190,25 +209,6 @@ bool Replica::is_refused(const ObjectId& id) {
       store_.list_ids(id.epoch, ObjectKind::kFence), [&](const ObjectId& fence) {
         return is_fence_for_router(fence, id.source) && is_complete_fence(fence);
       });
-}
-
-// Returns true if it has replied. An added shard does not serve the epoch before its first one, so it
-// leaves the decision to the batch's own shard.
-bool Replica::defer_to_partial_fences(NodeId writer, const ObjectId& id) {
-  if (!is_subject_to_fences(id) || id.epoch < shards_.first_epochs[shard_]) return false;
-  std::vector<ObjectId> fence_ids = store_.list_ids(id.epoch, ObjectKind::kFence);
-  std::erase_if(fence_ids, [&](const ObjectId& fence) {
-    return !is_fence_for_router(fence, id.source) || !is_partial_fence(fence);
-  });
-  if (fence_ids.empty()) return false;
-  pb::UploadReply reply = make_upload_reply(id, pb::UploadReply::DEFERRED);
-  for (const ObjectId& fence_id : fence_ids) {
-    if (const std::optional<ObjectRecord> fence = store_.read_verified_object(fence_id))
-      reply.add_partial_fences(fence->content.data(), fence->content.size());
-  }
-  credits_.remove_offer(id);
-  transport_.send_message(writer, make_message(Channel::kUpload, reply));
-  return true;
 }
 
 // Spares the writers the wait for their next probe, which renews an entry.

@@ -44,9 +44,10 @@ std::optional<UploadObject> cut_batch(UploadObject batch, RangesByHops& moved, F
   BatchInfo info = reader.get_info();
   batch.object.id.sequence = info.sequence |= kExemptBatchFlag;
   batch.record_count = static_cast<uint32_t>(rows.size());
-  batch.object.content = SharedBytes(encode_batch(
-      info, batch.record_count,
-      [&](uint32_t index, FlowRecord& record) { record = reader.read_record(rows[index]); }));
+  batch.object.content =
+      SharedBytes(encode_batch(info, batch.record_count, [&](uint32_t index, FlowRecord& record) {
+        record = reader.read_record(rows[index]);
+      }));
   return batch;
 }
 
@@ -67,7 +68,8 @@ void remove_claims(RangesByHops& moved, pb::Manifest& manifest) {
 void remove_audited_records(std::vector<uint64_t> removed_flows, pb::Manifest& manifest) {
   if (!manifest.measurement().has_audit_list()) return;
   std::ranges::sort(removed_flows);
-  auto& audited = *manifest.mutable_measurement()->mutable_audit_list()->mutable_record_fingerprints();
+  auto& audited =
+      *manifest.mutable_measurement()->mutable_audit_list()->mutable_record_fingerprints();
   const auto is_removed = [&](uint64_t flow) {
     return std::ranges::binary_search(removed_flows, flow);
   };

@@ -40,7 +40,7 @@ void split_batch(const StoredObject& batch, uint32_t first_sequence, const Uploa
 }  // namespace
 
 void replace_batch_references(const std::set<uint32_t>& replaced_sequences,
- const std::vector<UploadObject>& batches, pb::Manifest& manifest) {
+                              const std::vector<UploadObject>& batches, pb::Manifest& manifest) {
   auto& references = *manifest.mutable_batches();
   const auto is_replaced = [&](const pb::BatchReference& reference) {
     return replaced_sequences.contains(reference.sequence());
@@ -65,8 +65,8 @@ std::vector<UploadObject> split_batches(const std::vector<StoredObject>& objects
       replaced_sequences.insert(object.id.sequence);
     } else {
       auto manifest = parse_proto<pb::Manifest>(object.content.view());
- replace_batch_references(replaced_sequences, results, manifest);
- results.push_back({{object.id, SharedBytes(manifest.SerializeAsString())}});
+      replace_batch_references(replaced_sequences, results, manifest);
+      results.push_back({{object.id, SharedBytes(manifest.SerializeAsString())}});
     }
   }
   for (UploadObject& result : results) result.known_shard_count = options.shards.get_shard_count();

@@ -9,7 +9,7 @@
 namespace flowstitch {
 
 void replace_batch_references(const std::set<uint32_t>& replaced_sequences,
- const std::vector<UploadObject>& batches, pb::Manifest& manifest);
+                              const std::vector<UploadObject>& batches, pb::Manifest& manifest);
 
 // Divides the batches among `objects`, which belong to one epoch of one router process, between the
 // shards of `options`. A manifest, which must come last, then lists the new batches instead. Their

@@ -166,7 +166,8 @@ class Uploader final : public StateMachine {
   bool can_cut_group(Spool::GroupId group_id) const;
   void start_cut(int64_t now_us, Spool::GroupId group_id);
   // Runs `make_objects` on the executor. It fails if it throws Error or returns nothing.
-  void replace_group(Spool::GroupId group_id, std::function<std::vector<UploadObject>()> make_objects,
+  void replace_group(Spool::GroupId group_id,
+                     std::function<std::vector<UploadObject>()> make_objects,
                      std::function<void(int64_t now_us)> handle_failure);
 
   UploaderOptions options_;

@@ -136,8 +136,7 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   uploader_options.load_hash_keys = [&] { return load_hash_keys(node_directory); };
   std::optional<Uploader> uploader;  // Outlives the executor.
   WorkerExecutor executor(runtime);
-  uploader.emplace(uploader_options, runtime.get_transport(),
-                   handle_result, disk.get(), &executor);
+  uploader.emplace(uploader_options, runtime.get_transport(), handle_result, disk.get(), &executor);
 
   Router* recording_router = nullptr;
   RouterEnvironment environment{

@@ -54,7 +54,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseTimes, p50_seconds, p90_seconds, max_sec
                                    node_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedEpoch, reports, queryable_us, min_steady_coverage,
                                    record_counts, timeline)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedVersion, link_event_count, cause, send_us, timeline_json)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedVersion, link_event_count, cause, send_us, timeline_json,
+                                   fenced_routers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedBatchId, epoch_index, router, name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Observations, epochs, versions, saved_record_counts)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FlowLoss, flow_count, missing_count)

@@ -62,6 +62,24 @@ std::vector<int64_t> list_report_deadlines_us(const Scenario& scenario, size_t s
   return deadlines_us;
 }
 
+std::set<RouterId> list_fenced_routers(const Scenario& scenario, const Observations& observations,
+                                       size_t shard_count, size_t epoch_index) {
+  const TimeSpan epoch = scenario.get_epoch_span(epoch_index);
+  const ObservedVersion* newest = nullptr;
+  for (const auto& [number, version] : observations.versions) {
+    if (version.send_us < epoch.end_us) newest = &version;
+  }
+  if (newest == nullptr || newest->send_us > epoch.begin_us - scenario.epoch_us) return {};
+  for (size_t shard = 0; shard < shard_count; ++shard) {
+    if (!list_quorum_outages(scenario, shard).empty()) return {};
+  }
+  std::set<RouterId> routers;
+  const std::vector<std::string>& names = scenario.topology.router_names;
+  for (const std::string& name : newest->fenced_routers)
+    routers.insert(static_cast<RouterId>(std::ranges::find(names, name) - names.begin()));
+  return routers;
+}
+
 bool is_report_complete(const Scenario& scenario, size_t epoch_index,
                         const ObservedReport& report) {
   const TimeSpan span = {scenario.get_epoch_span(epoch_index).begin_us, report.received_us};

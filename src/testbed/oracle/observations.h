@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <tuple>
@@ -83,6 +84,7 @@ struct ObservedVersion {
   std::string cause;
   int64_t send_us = 0;
   std::string timeline_json = "null";  // As the API gives it.
+  std::vector<std::string> fenced_routers;
 };
 
 struct SavedBatchId {
@@ -98,6 +100,11 @@ struct Observations {
   std::map<uint32_t, ObservedVersion> versions;
   std::map<SavedBatchId, uint64_t> saved_record_counts;  // Batches with two acknowledgements.
 };
+
+// The routers that one version has fenced from before the preceding epoch until this one's end.
+// None if a shard lost its quorum, because it may then lack the fences.
+std::set<RouterId> list_fenced_routers(const Scenario& scenario, const Observations& observations,
+                                       size_t shard_count, size_t epoch_index);
 
 // When each shard's first report of the epoch is due: kReportDeadlineUs after its end. Time without
 // the shard's quorum does not count. Each such outage also adds its length, because the routers

@@ -146,8 +146,8 @@ std::map<uint32_t, ObservedVersion> ResultClient::read_versions(int64_t from_us,
     const Json send_us = version.value("send_us", Json());
     const int64_t time_us = send_us.is_number() && send_us > 0 ? send_us : version.at("commit_us");
     versions[version.at("version")] = {version.at("link_event_count"), version.at("cause"),
-                                       time_us - start_us,
-                                       version.value("timeline", Json()).dump()};
+                                       time_us - start_us, version.value("timeline", Json()).dump(),
+                                       version.value("fenced_routers", std::vector<std::string>())};
   }
   return versions;
 }

@@ -22,6 +22,8 @@ RowChecker::RowChecker(const GroundTruth& truth, const Observations& observation
       counts_(counts),
       violations_(violations),
       down_routers_(truth.get_scenario().list_down_routers(epoch_index)),
+      fenced_routers_(list_fenced_routers(truth.get_scenario(), observations, options.shard_count,
+                                          epoch_index)),
       all_states_(options.sample_divisor > 1 ? 0 : truth.get_traffic().get_flow_count()) {
   counts.record_counts.resize(truth.get_scenario().topology.get_router_count());
 }
@@ -143,13 +145,12 @@ void RowChecker::check_flow_records(std::span<const RecordEntry> records) {
     violations_.add_violation("flow {}: its {} contributing records have the wrong status",
                               describe_flow(flow.id), contributor_count);
   }
+  if (!options_.allows_overlap && !fenced_routers_.empty())
+    check_fenced_records(flow, routers_by_version);
   const auto has_one_owner = [](const auto& entry) { return entry.second.size() == 1; };
   if (options_.allows_overlap || std::ranges::all_of(routers_by_version, has_one_owner)) return;
 
-  // A skewed clock may put a packet of an adjacent epoch into this one.
-  const std::vector<RouterPath> paths =
-      truth_.list_paths(flow, std::max<size_t>(epoch_index_, 1) - 1,
-                        std::min(epoch_index_ + 1, truth_.get_scenario().epoch_count - 1));
+  const std::vector<RouterPath> paths = list_nearby_paths(flow);
   for (const auto& [version, routers] : routers_by_version) {
     const auto entry = observations_.versions.find(version);
     if (entry == observations_.versions.end()) continue;
@@ -160,6 +161,32 @@ void RowChecker::check_flow_records(std::span<const RecordEntry> records) {
       violations_.add_violation("flow {} is recorded twice under version {} on a planned path",
                                 describe_flow(flow.id), version);
     }
+  }
+}
+
+// A skewed clock may put a packet of an adjacent epoch into this one.
+std::vector<RouterPath> RowChecker::list_nearby_paths(const TrafficFlow& flow) const {
+  return truth_.list_paths(flow, std::max<size_t>(epoch_index_, 1) - 1,
+                           std::min(epoch_index_ + 1, truth_.get_scenario().epoch_count - 1));
+}
+
+// A fenced router records under its former version, which may overlap with others on new routes.
+void RowChecker::check_fenced_records(
+    const TrafficFlow& flow, const std::map<uint32_t, std::set<RouterId>>& routers_by_version) {
+  const std::vector<RouterPath> paths = list_nearby_paths(flow);
+  std::set<RouterId> routers;
+  for (const auto& [version, owners] : routers_by_version) {
+    const auto entry = observations_.versions.find(version);
+    if (entry != observations_.versions.end() && paths.size() == 1 &&
+        truth_.get_routes().is_routed(entry->second.link_event_count, paths[0])) {
+      routers.insert(owners.begin(), owners.end());
+    }
+  }
+  for (const RouterId router : routers) {
+    if (routers.size() == 1 || !fenced_routers_.contains(router)) continue;
+    violations_.add_violation("flow {} is recorded by the fenced router {} and by another one",
+                              describe_flow(flow.id),
+                              truth_.get_scenario().topology.router_names[router]);
   }
 }
 

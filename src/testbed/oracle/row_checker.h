@@ -20,7 +20,7 @@ struct CounterExcess {
 };
 
 // Checks the rows of one epoch and one part of the sample: no flow is recorded twice under one
-// version or counted twice (promise 1).
+// version or counted twice (promise 1), and none by both a fenced router and another (promise 5).
 class RowChecker {
  public:
   RowChecker(const GroundTruth& truth, const Observations& observations,
@@ -67,6 +67,9 @@ class RowChecker {
   // Empty for a flow that is outside the part or was never sent.
   std::optional<uint64_t> find_flow_id(const FlowRow& row);
   void check_flow_records(std::span<const RecordEntry> records);
+  void check_fenced_records(const TrafficFlow& flow,
+                            const std::map<uint32_t, std::set<RouterId>>& routers_by_version);
+  std::vector<RouterPath> list_nearby_paths(const TrafficFlow& flow) const;
   void check_versions();
   std::string describe_flow(uint64_t flow_id) const;
 
@@ -78,6 +81,7 @@ class RowChecker {
   FlowCounts& counts_;
   Violations& violations_;
   std::set<RouterId> down_routers_;
+  std::set<RouterId> fenced_routers_;
   std::set<RouterId> overflowed_routers_;
 
   // By flow id. The vector has every flow of the run, so it is used only without a sample.

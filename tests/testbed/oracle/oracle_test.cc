@@ -216,6 +216,13 @@ TEST_F(OracleTest, CatchesRecordDoubledUnderOneVersion) {
   expect_violation("recorded twice under version 1");
 }
 
+TEST_F(OracleTest, CatchesRecordOfAFencedRouterThatAnotherRouterHasToo) {
+  add_removed_duplicate(/*version=*/2);
+  EXPECT_EQ(join_violations(), "");
+  observations_.versions[2].fenced_routers = {"a"};
+  expect_violation("recorded by the fenced router a");
+}
+
 TEST_F(OracleTest, CatchesRemovalOfEveryRecordUnlessAnAdjacentEpochHasTheFlow) {
   remove_only_record(/*is_in_adjacent_epoch=*/true);
   EXPECT_EQ(join_violations(), "");
