@@ -1,6 +1,9 @@
 #include "tests/simulation/cluster.h"
 
+#include "common/base/hash_ranges.h"
+#include "common/protocol/fence.h"
 #include "common/protocol/range_table.h"
+#include "common/protocol/upload.pb.h"
 
 namespace flowstitch::simulation {
 namespace {
@@ -17,7 +20,21 @@ void deliver_hop(Cluster& cluster, const PacketArrival& arrival) {
   queue.add_packet(host.process->get_time_us(), arrival);
 }
 
+void replace_moved_ranges(const HashRanges& ranges, Message& message) {
+  auto reply = parse_proto<pb::UploadReply>(message.header.view());
+  for (std::string& content : *reply.mutable_partial_fences()) {
+    std::vector<ContextRanges> moved = decode_range_table(0, decode_partial_fence(content));
+    for (ContextRanges& entry : moved) entry.ranges = ranges;
+    content = make_partial_fence(0, 0, encode_range_table(moved)).content.view();
+  }
+  message = make_message(message.channel, reply);
+}
+
 void intercept_message(Cluster& cluster, NodeId destination, Message& message) {
+  if (destination.role == Role::kRouter && message.channel == Channel::kUpload) {
+    if (cluster.bug == InjectedBug::kNarrowCuts) replace_moved_ranges({}, message);
+    if (cluster.bug == InjectedBug::kWideCuts) replace_moved_ranges(get_all_hashes(), message);
+  }
   if (cluster.bug == InjectedBug::kNoReplicaCopies && message.channel == Channel::kReplication &&
       !message.payload.empty()) {
     message.channel = Channel::kTopology;  // Which collectors ignore.

@@ -5,6 +5,7 @@
 #include "controller/node/controller.h"
 #include "router/node/stop_record.h"
 #include "tests/simulation/chain_checker.h"
+#include "tests/simulation/fence_checker.h"
 #include "tests/simulation/process.h"
 #include "tests/simulation/run_checker.h"
 #include "tests/support/memory_etcd.h"
@@ -23,6 +24,9 @@ struct Cluster {
   // Starts the host's process from what its disk holds.
   void start_process(Host& host);
   RouterId get_router_count() const;
+  FenceChecker::HashKeys list_hash_keys() const {
+    return {{1, {1, hash_key_byte}}, {2, {2, hash_key_byte}}};
+  }
   uint16_t get_feed_count() const { return profile == Profile::kSeveralFeeds ? 3 : 1; }
 
   InjectedBug bug;
@@ -35,6 +39,7 @@ struct Cluster {
   uint8_t hash_key_byte;
   Checker checker;
   ChainChecker chain_checker{checker};
+  FenceChecker fence_checker{traffic, checker, list_hash_keys()};
   StorageSetup storage;
   StorageChecker storage_checker;
   RunChecker run_checker{storage_checker, checker};

@@ -27,6 +27,7 @@ FaultInjector::FaultInjector(Cluster& cluster, int64_t period_us)
     for (const auto& [id, host] : cluster_.network.hosts) backups_[id] = host.disk;
   });
   if (cluster_.profile == Profile::kShardOutage) schedule_shard_outage(period_us);
+  if (cluster_.profile == Profile::kSiteOutage) schedule_site_outage(period_us);
   if (cluster_.profile == Profile::kSeveralFeeds) schedule_feed_faults(period_us);
   if (cluster_.profile == Profile::kCompaction) schedule_compaction_faults(period_us);
   if (cluster_.profile == Profile::kClockSteps) schedule_lasting_step(period_us);
@@ -35,6 +36,37 @@ FaultInjector::FaultInjector(Cluster& cluster, int64_t period_us)
   scheduler_.schedule_event(start_us, [this, duration_us = period_us - start_us] {
     scheduler_.schedule_event(duration_us, partition_host(draw_host(Role::kRouter)));
   });
+}
+
+void FaultInjector::close_connections(Host& host) {
+  if (host.id.role != Role::kRouter || host.outbound_block_count > 0) return;
+  host.has_closed_connections = true;
+  cluster_.fence_checker.observe_closed_connections(host.id.index);
+}
+
+// Adjacent routers of the ring are cut off, stop, or crash and resume while they are cut off. A
+// resumed process has all the state of its predecessor, so only the closed connections differ.
+void FaultInjector::schedule_site_outage(int64_t period_us) {
+  const int64_t start_us = cluster_.timing.epoch_us / 2;
+  const RouterId router_count = cluster_.get_router_count();
+  const size_t first_index = scheduler_.draw_index(router_count);
+  for (int64_t offset = scheduler_.draw_integer(0, (router_count - 1) / 3); offset >= 0; --offset) {
+    Host& host = cluster_.network.hosts.at(
+        {Role::kRouter, static_cast<uint16_t>((first_index + offset) % router_count)});
+    const auto start_outage = [this, &host, kind = scheduler_.draw_index(5)]() -> Repair {
+      if (kind == 0) return stop_process(host);
+      if (kind == 1) close_connections(host);
+      host.has_closed_connections |= cluster_.bug == InjectedBug::kSilenceAsStop;
+      return [inbound = increment_until_repair(host.inbound_block_count),
+              outbound = increment_until_repair(host.outbound_block_count)] {
+        inbound();
+        outbound();
+      };
+    };
+    scheduler_.schedule_event(start_us, [this, start_outage, duration_us = period_us - start_us] {
+      scheduler_.schedule_event(duration_us, start_outage());
+    });
+  }
 }
 
 void FaultInjector::schedule_feed_faults(int64_t period_us) {
@@ -210,6 +242,7 @@ bool FaultInjector::may_lose_data(const Host& host) {
 
 FaultInjector::Repair FaultInjector::stop_process(Host& host) {
   ++host.stop_count;
+  if (host.process && host.boot_us != scheduler_.get_time_us()) close_connections(host);
   host.process = host.waiting_process = nullptr;
   return [this, &host] {
     if (--host.stop_count == 0) cluster_.start_process(host);

@@ -26,6 +26,8 @@ class FaultInjector {
   void schedule_shard_outage(int64_t period_us);
   void schedule_compaction_faults(int64_t period_us);
   void interrupt_compaction(Host& host, int64_t duration_us);
+  void schedule_site_outage(int64_t period_us);
+  void close_connections(Host& host);
   void start_fault(int64_t duration_us);
   Host& draw_host(std::optional<Role> role = {});
   bool may_lose_data(const Host& host);

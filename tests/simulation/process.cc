@@ -92,6 +92,7 @@ void Process::run_deferred_events() {
 
 void Process::send_message(NodeId destination, Message message) {
   network_.intercept_message(destination, message);
+  if (host_.outbound_block_count == 0) host_.has_closed_connections = false;
   Scheduler& scheduler = network_.scheduler;
   Process* receiver = network_.hosts.at(destination).find_process();
   if (receiver == nullptr || host_.outbound_block_count > 0 ||

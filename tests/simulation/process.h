@@ -32,6 +32,7 @@ struct Host {
   int inbound_block_count = 0;
   int outbound_block_count = 0;
   int slow_disk_count = 0;
+  bool has_closed_connections = false;  // Its peers have seen the end of its last process.
   std::shared_ptr<Process> process;
   std::shared_ptr<Process> waiting_process;  // Becomes `process` once its time is admitted.
 
@@ -108,6 +109,9 @@ class Process final : public Transport, public std::enable_shared_from_this<Proc
 
   void send_message(NodeId destination, Message message) override;
   size_t get_queued_bytes(NodeId /*destination*/) const override { return 0; }
+  bool has_peer_closed(NodeId peer) const override {
+    return network_.hosts.at(peer).has_closed_connections;
+  }
 
  private:
   Network& network_;

@@ -89,22 +89,24 @@ void start_router(Cluster& cluster, Process& process) {
     if (result.is_saved) return cluster.storage_checker.observe_acknowledgement(result.id);
     cluster.checker.increment_counter("failed_upload");
   };
-  auto& uploader = process.add_component<Uploader>(
-      UploaderOptions{cluster.timing, cluster.storage.shards, cluster.max_spool_bytes}, process,
-      handle_result, &host.disk, &executor);
+  const auto load_hash_keys = [&] { return cluster.list_hash_keys(); };
+  auto& uploader =
+      process.add_component<Uploader>(UploaderOptions{.timing = cluster.timing,
+                                                      .shards = cluster.storage.shards,
+                                                      .max_spool_bytes = cluster.max_spool_bytes,
+                                                      .load_hash_keys = load_hash_keys},
+                                      process, handle_result, &host.disk, &executor);
   auto& queue = process.add_component<CaptureQueue>();
   cluster.capture_queues[host.id.index] = &queue;
 
   router::RouterEnvironment environment{
       .transport = process,
       .source = queue,
-      .load_hash_keys =
-          [byte = cluster.hash_key_byte] {
-            return std::map<uint32_t, HashKey>{{1, {1, byte}}, {2, {2, byte}}};
-          },
+      .load_hash_keys = load_hash_keys,
       .handle_closed_epoch =
           [&](int64_t now_us, std::vector<UploadObject> objects) {
             inject_manifest_bug(cluster.bug, objects.back().object);
+            cluster.fence_checker.observe_closed_epoch(objects);
             const ObjectId id = objects.back().object.id;
             const bool is_stopping = now_us < cluster.timing.get_end_us(id.epoch);
             if (cluster.profile == Profile::kRouterStops && is_stopping &&

@@ -7,6 +7,7 @@ int main(int argument_count, char** arguments) {
   const std::map<std::string, Profile> profiles{{"basic", Profile::kBasic},
                                                 {"pipeline", Profile::kPipeline},
                                                 {"long-outage", Profile::kLongOutage},
+                                                {"site-outage", Profile::kSiteOutage},
                                                 {"router-stops", Profile::kRouterStops},
                                                 {"shard-outage", Profile::kShardOutage},
                                                 {"several-feeds", Profile::kSeveralFeeds},
@@ -17,8 +18,8 @@ int main(int argument_count, char** arguments) {
   if (argument_count < 3 || argument_count > 4 || profile == profiles.end()) {
     fmt::print(stderr,
                "usage: simulate FIRST_SEED SEED_COUNT "
-               "[basic|pipeline|long-outage|router-stops|shard-outage|several-feeds|storage|"
-               "compaction|clock-"
+               "[basic|pipeline|long-outage|site-outage|router-stops|shard-outage|several-feeds|"
+               "storage|compaction|clock-"
                "steps]\n");
     return 2;
   }

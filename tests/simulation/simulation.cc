@@ -104,6 +104,7 @@ void run_scenario(Cluster& cluster) {
     cluster.checker.check_report_deadline(epoch);
   }
   cluster.checker.check_saved_records();
+  if (cluster.storage.shards.get_shard_count() == 1) cluster.fence_checker.check_records();
 }
 
 }  // namespace

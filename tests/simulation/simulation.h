@@ -27,6 +27,9 @@ enum class Property {
   kRedundantFeeds,   // While one feed has no fault, the routing history has no gap.
   kReplacedBatches,  // A replica deletes a batch only once it and a peer have synced runs of it.
   kNestedRuns,       // A run lists only batches that all three replicas have held.
+  kFencedRanges,     // A range of a running process moves only if it gains an owner on every path.
+  kMovedRecords,     // A fenced router saves no record of a moved range.
+  kKeptRecords,      // It saves all of its other records.
 };
 
 // Defects that a test injects around the production code, to show that each checker can fail.
@@ -55,14 +58,18 @@ enum class InjectedBug {
   kUnsyncedRuns,         // Collectors do not sync runs.
   kForgedRunListings,    // A peer claims that its runs list every batch.
   kForgedPeriodDigests,  // A peer claims to have the same digests.
+  kSilenceAsStop,        // Controllers take a router that is cut off for an ended process.
+  kNarrowCuts,           // Routers learn of no moved range of a partial fence.
+  kWideCuts,             // They learn that those contexts have lost all hashes.
 };
 
 enum class Profile {
-  kBasic,         // One shard that deletes nothing.
-  kPipeline,      // Adds the pipeline to kBasic, with cached merges, coverage and billing.
-  kLongOutage,    // Like kBasic with three routers, of which one is cut off until it is fenced.
-  kRouterStops,   // Adds to kBasic: routers stop in order, and may lose what they have spooled.
-  kShardOutage,   // Like kBasic with two shards, of which one loses its quorum while routes change.
+  kBasic,        // One shard that deletes nothing.
+  kPipeline,     // Adds the pipeline to kBasic, with cached merges, coverage and billing.
+  kLongOutage,   // Like kBasic with three routers, of which one is cut off until it is fenced.
+  kSiteOutage,   // Like kBasic, with up to three routers that are cut off or stopped until the end.
+  kRouterStops,  // Adds to kBasic: routers stop in order, and may lose what they have spooled.
+  kShardOutage,  // Like kBasic with two shards, of which one loses its quorum while routes change.
   kSeveralFeeds,  // Like kBasic with three feeds, more faults of them, and more link changes.
   kStorage,       // Adds to kBasic: several shards, an added shard, retention limits and orderly
                   // restarts.

@@ -60,6 +60,14 @@ TEST_F(SimulationTest, KeepsEveryPromiseWhileARouterIsCutOffForLong) {
   run_seeds(kLongOutageSeedCount, Profile::kLongOutage, {"version_fence", "gap_FENCED"});
 }
 
+TEST_F(SimulationTest, KeepsEveryPromiseWhileAFenceMovesSomeRanges) {
+  constexpr Profile kProfile = Profile::kSiteOutage;
+  run_seeds(kLongOutageSeedCount, kProfile, {"cut_record", "record_after_close"});
+  EXPECT_TRUE(is_detected(InjectedBug::kSilenceAsStop, Property::kFencedRanges, kProfile));
+  EXPECT_TRUE(is_detected(InjectedBug::kNarrowCuts, Property::kMovedRecords, kProfile));
+  EXPECT_TRUE(is_detected(InjectedBug::kWideCuts, Property::kKeptRecords, kProfile));
+}
+
 TEST_F(SimulationTest, KeepsEveryPromiseWhileRoutersStopAndLoseManifests) {
   run_seeds(kLongOutageSeedCount, Profile::kRouterStops, {"stopped_router", "fault_lost_manifest"});
   EXPECT_TRUE(

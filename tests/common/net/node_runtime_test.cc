@@ -67,6 +67,13 @@ class EchoServer : public StateMachine {
     return release.get_future().get();
   }
 
+  bool has_router_closed() {
+    std::promise<bool> has_closed;
+    runtime_.post_task(
+        [&] { has_closed.set_value(runtime_.get_transport().has_peer_closed(kRouter)); });
+    return has_closed.get_future().get();
+  }
+
  private:
   NodeRuntime runtime_;
   std::jthread thread_;
@@ -144,7 +151,7 @@ TEST_F(NodeRuntimeTest, BothEndsLearnTheRelease) {
 class ReleaseTest : public NodeRuntimeTest {
  protected:
   // Exchanges one empty frame as a router that offers the ALPN list `protocols`.
-  ErrorCode exchange_frame(std::string_view protocols) {
+  ErrorCode exchange_frame(std::string_view protocols, uint16_t wire_version = 1) {
     asio::io_context io_context;
     asio::ssl::context context = load_tls_context(deployment_.get_tls_files(kRouter));
     SSL_CTX_set_alpn_protos(context.native_handle(),
@@ -152,7 +159,7 @@ class ReleaseTest : public NodeRuntimeTest {
                             protocols.size());
     asio::ssl::stream<asio::ip::tcp::socket> stream(io_context, context);
     stream.next_layer().connect({asio::ip::address_v4::loopback(), address_.port});
-    std::array<uint16_t, 6> frame{/*wire_version=*/1, static_cast<uint16_t>(Channel::kUpload)};
+    std::array<uint16_t, 6> frame{wire_version, static_cast<uint16_t>(Channel::kUpload)};
     ErrorCode error;
     stream.handshake(asio::ssl::stream_base::client, error);
     if (!error) stream.write_some(asio::buffer(frame), error);
@@ -171,6 +178,14 @@ TEST_F(ReleaseTest, APeerWithoutAReleaseIsVersion6) {
 TEST_F(ReleaseTest, ALaterPeerSpeaksTheCommonRelease) {
   ASSERT_FALSE(exchange_frame("\016flowstitch/0.8\016flowstitch/0.7"));
   EXPECT_EQ(server_.get_router_release(), Release::kVersion7);
+}
+
+TEST_F(ReleaseTest, OnlyTheEndOfAProcessClosesAConnectionInOrder) {
+  EXPECT_EQ(exchange_frame("", /*wire_version=*/2), asio::error::connection_reset);
+  EXPECT_FALSE(server_.has_router_closed());
+  ASSERT_FALSE(exchange_frame(""));
+  const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + 30 * kSecondUs;
+  while (!server_.has_router_closed()) ASSERT_LT(read_clock_us(CLOCK_MONOTONIC), deadline_us);
 }
 
 TEST_F(ReleaseTest, RefusesAPeerWithoutACommonRelease) {
