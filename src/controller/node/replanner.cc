@@ -256,7 +256,7 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
   ControlInput input{make_network(request, traffic),
                      make_forecast(request, traffic, is_for_boundary),
                      reinstated.empty() ? assignment : reinstated, held_ranges_.get_union(),
-                     was_lossless_recently(request.now_us) && !request.has_fence_candidate()};
+                     was_lossless_recently(request.now_us)};
   if (is_decision_due) input.target = request.target ? request.target.get() : &input.current;
   PlanResult result = choose_plan(request, input, is_decision_due);
   if (result.rejects_candidates) return result;
