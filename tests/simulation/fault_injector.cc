@@ -343,6 +343,7 @@ FaultInjector::Repair FaultInjector::damage_run(Host& host) {
   std::string content(host.disk.map_file(path).view());
   const size_t offset = scheduler_.draw_index(content.size() + 1);
   content.replace(offset, scheduler_.draw_boolean(0.7) ? 6 : content.size(), "damage");
+  host.disk.set_free_bytes(UINT64_MAX);
   host.disk.remove_path(path);
   if (scheduler_.draw_boolean(0.8)) host.disk.write_at(path, 0, content);
   return stop_process(host);
