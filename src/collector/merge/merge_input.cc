@@ -37,9 +37,16 @@ BatchReader open_stored_batch(const StoredObject& batch) {
   return reader;
 }
 
+bool has_replaced_batch(std::span<const StoredObject> batches) {
+  return std::ranges::any_of(batches,
+                             [](const StoredObject& batch) { return batch.content.empty(); });
+}
+
 bool has_batch_with_ttls(std::span<const StoredObject> batches) {
-  return std::ranges::any_of(
-      batches, [](const StoredObject& batch) { return open_stored_batch(batch).has_ttls(); });
+  // A run replaces only batches with TTLs.
+  return has_replaced_batch(batches) || std::ranges::any_of(batches, [](const StoredObject& batch) {
+           return open_stored_batch(batch).has_ttls();
+         });
 }
 
 bool MergeInput::is_legacy() const {

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <span>
 
+#include "collector/merge/epoch_identity.h"
 #include "common/batch/batch_reader.h"
 #include "common/protocol/object_store.h"
 
@@ -14,6 +15,8 @@ std::span<const StoredObject> get_objects(const EpochSnapshotPointer& snapshot, 
 // Throws CorruptDataError, also if the content is another batch, whose own checksums would pass.
 BatchReader open_stored_batch(const StoredObject& batch);
 
+// If true, their content needs ObjectStore::load_batches.
+bool has_replaced_batch(std::span<const StoredObject> batches);
 // Throws CorruptDataError.
 bool has_batch_with_ttls(std::span<const StoredObject> batches);
 
@@ -23,6 +26,9 @@ struct MergeInput {
   EpochSnapshotPointer previous_snapshot;  // Null if the previous epoch is empty.
 
   Epoch get_epoch() const { return snapshot->epoch; }
+  EpochIdentity get_identity() const {
+    return {get_epoch(), snapshot->digest, previous_snapshot ? previous_snapshot->digest : 0};
+  }
   std::span<const StoredObject> get_batches() const;
   std::span<const StoredObject> get_previous_batches() const;
   std::span<const StoredObject> get_manifests() const {

@@ -1,6 +1,7 @@
 #include "collector/merge/merge_service.h"
 
 #include "collector/history/route_proof.h"
+#include "collector/merge/saved_merges.h"
 #include "common/base/cancellation.h"
 #include "common/base/heap.h"
 #include "common/base/log.h"
@@ -80,16 +81,26 @@ MergedEpochPointer MergeService::open_revision(const EpochIdentity& identity, ui
   return find_merged_epoch(input, revision);
 }
 
-std::vector<EpochStatus> MergeService::read_statuses(Epoch first, Epoch last) {
+std::vector<EpochStatus> MergeService::read_statuses(Epoch first, Epoch last,
+                                                     bool needs_flow_counts) {
   std::vector<EpochStatus> statuses;
-  for (const MergeInput& input : read_inputs(first, last)) {
-    if (const MergedEpochPointer merged = find_merged_epoch(input)) {
+  const std::vector<MergeInput> inputs = read_inputs(first, last);
+  const SavedMerges saved_merges(store_, first, last);
+  for (const MergeInput& input : inputs) {
+    if (const RunEpoch* saved = saved_merges.find_merge(input.get_identity())) {
+      statuses.push_back(
+          {input.get_epoch(), saved->revision, saved->record_count, saved->flow_count});
+      continue;
+    }
+    if (const MergedEpochPointer merged =
+            needs_flow_counts ? find_or_merge_epoch(input) : find_merged_epoch(input)) {
       statuses.push_back(merged->get_status());
       continue;
     }
     try {
       statuses.push_back({input.get_epoch(), input.compute_revision(timing_)});
-      for (const StoredObject& batch : input.get_batches()) {
+      const EpochSnapshotPointer loaded = store_.load_batches(input.snapshot);
+      for (const StoredObject& batch : get_objects(loaded, ObjectKind::kBatch)) {
         statuses.back().record_count += open_stored_batch(batch).get_record_count();
       }
     } catch (const CorruptDataError& error) {
@@ -136,12 +147,15 @@ void MergeService::prepare_epoch(const MergeInput& input) {
 MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const SharedBytes& overlay,
                                               std::optional<uint64_t> revision) {
   try {
-    auto merged = std::make_shared<const MergedEpoch>(input, overlay, [this, input] {
-      store_.remove_cache_file(input.get_epoch(), kOverlayFileName);
-      report_corrupt_batches(input);
-      const std::lock_guard lock(merge_mutex_);
-      remove_merger(input.get_epoch());
-    });
+    auto merged = std::make_shared<const MergedEpoch>(
+        input, overlay,
+        [this, input] {
+          store_.remove_cache_file(input.get_epoch(), kOverlayFileName);
+          report_corrupt_batches(input);
+          const std::lock_guard lock(merge_mutex_);
+          remove_merger(input.get_epoch());
+        },
+        [this, snapshot = input.snapshot] { return store_.load_batches(snapshot); });
     if (!revision) revision = input.compute_revision(timing_);
     return merged->get_revision() == revision ? merged : nullptr;
   } catch (const CorruptDataError& error) {
@@ -159,8 +173,13 @@ MergedEpochPointer MergeService::find_merged_epoch(const MergeInput& input,
   return unsaved ? unsaved : try_open(store_.read_cache_file(input.get_epoch(), kOverlayFileName));
 }
 
-MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& input) {
-  if (MergedEpochPointer merged = find_merged_epoch(input)) return merged;
+MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& stored_input) {
+  if (MergedEpochPointer merged = find_merged_epoch(stored_input)) return merged;
+  // Outside the lock, which the newest epoch needs. The predecessor's scan also restores this
+  // epoch.
+  MergeInput input = stored_input;
+  input.previous_snapshot = store_.load_batches(input.previous_snapshot);
+  input.snapshot = store_.load_batches(input.snapshot);
   std::unique_lock lock(merge_mutex_);
   if (MergedEpochPointer merged = find_merged_epoch(input)) return merged;
 
@@ -252,7 +271,7 @@ void MergeService::report_corrupt_batches(const MergeInput& input) {
   for (const auto batches : {input.get_batches(), input.get_previous_batches()}) {
     for (const StoredObject& batch : batches) {
       try {
-        open_stored_batch(batch).load_all_sections();
+        if (!batch.content.empty()) open_stored_batch(batch).load_all_sections();
       } catch (const CorruptDataError& error) {
         log_error("batch {} of router {} in epoch {} is corrupt: {}", batch.id.sequence,
                   batch.id.source, batch.id.epoch, error.what());

@@ -33,8 +33,8 @@ class MergeService {
   // changed or has no overlay of that revision. Throws UnavailableError.
   MergedEpochPointer open_revision(const EpochIdentity& identity, uint64_t revision);
 
-  // Describes the epochs of read_epochs without merging any.
-  std::vector<EpochStatus> read_statuses(Epoch first, Epoch last);
+  // Describes the epochs of read_epochs. It merges only if `needs_flow_counts`.
+  std::vector<EpochStatus> read_statuses(Epoch first, Epoch last, bool needs_flow_counts = false);
 
   // Results keep their files mapped, so a long period should be read in these consecutive parts,
   // each a first and a last epoch.
@@ -61,7 +61,7 @@ class MergeService {
                                   std::optional<uint64_t> revision = {});
   MergedEpochPointer find_merged_epoch(const MergeInput& input,
                                        std::optional<uint64_t> revision = {});
-  MergedEpochPointer find_or_merge_epoch(const MergeInput& input);
+  MergedEpochPointer find_or_merge_epoch(const MergeInput& stored_input);
   // The caller of these four holds merge_mutex_.
   EpochMerger& get_merger(Epoch epoch);
   void run_merger(const MergeInput& input, const std::function<void(EpochMerger&)>& run);

@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <mutex>
 #include <optional>
 #include <span>
 #include <vector>
@@ -27,14 +28,13 @@ struct EpochStatus {
 class MergedEpoch {
  public:
   // `overlay` is a result of merge_epoch. Throws CorruptDataError. When a later call finds corrupt
-  // data, it runs `handle_corruption` and throws UnavailableError.
-  MergedEpoch(MergeInput input, SharedBytes overlay, std::function<void()> handle_corruption = {});
+  // data, it runs `handle_corruption` and throws UnavailableError. `load_batches` is called for the
+  // first read of a batch that a run has replaced.
+  MergedEpoch(MergeInput input, SharedBytes overlay, std::function<void()> handle_corruption = {},
+              std::function<EpochSnapshotPointer()> load_batches = {});
 
   Epoch get_epoch() const { return input_.get_epoch(); }
-  EpochIdentity get_identity() const {
-    return {get_epoch(), input_.snapshot->digest,
-            input_.previous_snapshot ? input_.previous_snapshot->digest : 0};
-  }
+  EpochIdentity get_identity() const { return input_.get_identity(); }
   const EpochSnapshot& get_snapshot() const { return *input_.snapshot; }
   const SharedBytes& get_overlay() const { return overlay_; }
   // See MergeInput::compute_revision.
@@ -47,7 +47,8 @@ class MergedEpoch {
     return {get_epoch(), get_revision(), get_record_count(), get_flow_count()};
   }
   size_t get_batch_count() const { return batches_.size(); }
-  size_t get_batch_size(size_t batch_index) const { return batches_[batch_index].content.size(); }
+  // With their content. Throws UnavailableError.
+  std::span<const StoredObject> read_batches() const;
 
   // Passes every merged flow or every record to `handle_rows`.
   void scan_rows(RowKind kind, const FlowRowHandler& handle_rows) const;
@@ -65,6 +66,9 @@ class MergedEpoch {
   OverlayHeader header_;
   std::optional<uint64_t> byte_count_;
   std::function<void()> handle_corruption_;
+  std::function<EpochSnapshotPointer()> load_batches_;  // Null if no batch is replaced.
+  std::unique_ptr<std::mutex> load_mutex_ = std::make_unique<std::mutex>();
+  mutable EpochSnapshotPointer loaded_snapshot_;
 };
 
 using MergedEpochPointer = std::shared_ptr<const MergedEpoch>;

@@ -30,6 +30,10 @@ Step make_overlay_step(MergeService& merge_service, ObjectStore& store, const Ti
     // Each epoch has a copy of a version before its first batch arrives.
     const MergeInput input = merge_service.read_local_input(task.first);
     if (input.get_batches().empty()) return StepResult::kDone;
+    // A refill notifies each of these epochs before it has copied the predecessor. After a late
+    // record, the index steps merge it.
+    if (has_replaced_batch(input.get_batches()) || has_replaced_batch(input.get_previous_batches()))
+      return StepResult::kDone;
     const bool is_due =
         is_arriving
             ? (merge_service.decode_arrivals(input) && is_settled(*input.snapshot)) || has_paused
