@@ -1,105 +1,88 @@
 #include "collector/index/address_rollup.h"
 
-#include <absl/container/flat_hash_map.h>
 #include <unistd.h>
 
 #include <algorithm>
+#include <deque>
+#include <numeric>
 #include <utility>
 
 #include "collector/index/bucket_hash.h"
 #include "collector/index/flow_rollup.h"
-#include "collector/merge/merged_batch.h"
+#include "collector/runs/block_decoder.h"
 #include "common/base/cancellation.h"
 
 namespace flowstitch::collector {
 namespace {
 
-constexpr size_t kAddressPrefetchDistance = 16;
+// An address may have several.
+struct AddressEntry {
+  NumericAddress address;
+  std::array<GroupTotals, 2> totals{};  // By Endpoint.
+};
 
-// The totals of one endpoint's addresses.
-class AddressTotals {
- public:
-  explicit AddressTotals(Endpoint endpoint) : endpoint_(endpoint) {}
-
-  // `batch` must be opened for flows.
-  void add_batch(MergedBatch& batch) {
-    const AddressDictionary& dictionary = batch.get_dictionary(endpoint_);
-    std::vector<GroupTotals> sums(dictionary.get_size());
-    batch.visit_blocks([&](RowSelection rows) {
-      ValueBlock indexes, packets, bytes;
-      batch.read_values(get_address_field(endpoint_), rows, indexes);
-      batch.read_values(Field::kPackets, rows, packets);
-      batch.read_values(Field::kBytes, rows, bytes);
-      for (size_t index = 0; index < rows.size(); ++index)
-        sums[indexes[index]] += {1, packets[index], bytes[index]};
-    });
-    std::vector<NumericAddress> addresses(sums.size());
-    dictionary.read_all(addresses.data());
-    for (size_t index = 0; index < sums.size(); ++index) {
-      const NumericAddress& later =
-          addresses[std::min(index + kAddressPrefetchDistance, sums.size() - 1)];
-      later.ip_version == 4 ? ipv4_.prefetch(later.high) : ipv6_.prefetch({later.high, later.low});
-      if (sums[index].flow_count == 0) continue;
-      const NumericAddress& address = addresses[index];
-      (address.ip_version == 4 ? ipv4_[address.high] : ipv6_[{address.high, address.low}]) +=
-          sums[index];
+// Appends the totals of the leading addresses of a stripe. The two orders together have each
+// endpoint of each flow once.
+void sum_leading_addresses(const Run& run, RunOrder order, const StripeEntry& entry,
+                           std::span<const uint8_t> is_epoch_taken, BlockDecoder& decoder,
+                           std::deque<AddressEntry>& entries) {
+  using enum ColumnGroup;
+  StripeReader stripe(run.get_file(), order, entry);
+  stripe.load_groups(stripe.list_blocks(), get_group_bit(kTcpFlags) - 1);
+  std::vector<AddressEntry> sums;
+  for (const uint32_t block : stripe.list_blocks()) {
+    decoder.open_block(stripe, block, run.get_scale());
+    const BlockColumns& columns = decoder.decode_groups(kLeadingAddresses, kEpochs, kCounters);
+    sums.assign(columns.leading_indexes[decoder.get_row_count() - 1] + 1, {});
+    for (uint32_t row = 0; row < decoder.get_row_count(); ++row) {
+      const uint8_t type = columns.types[row];
+      if ((type & kSecondaryBit) != 0 || !is_epoch_taken[columns.epoch_offsets[row]]) continue;
+      const bool is_destination = (type & kReplyBit) == (order == RunOrder::kByClient);
+      sums[columns.leading_indexes[row]].totals[is_destination] +=
+          {1, columns.packets[row], columns.bytes[row]};
     }
+    for (size_t index = 0; index < sums.size(); ++index)
+      entries.push_back({columns.addresses[index], sums[index].totals});
   }
+}
 
-  // Includes a table's growth, and what write_tables needs.
-  size_t estimate_memory_bytes() const { return (ipv4_.size() + ipv6_.size()) * 2 * sizeof(Entry); }
+void write_address_tables(const std::deque<AddressEntry>& entries, SortedFileWriter& writer) {
+  const auto get_bucket = [](const AddressEntry& entry) {
+    return compute_bucket(hash_address(0, entry.address), kSavedBucketSeed);
+  };
+  std::vector<uint32_t> ends(kBucketCount);
+  for (const AddressEntry& entry : entries) ++ends[get_bucket(entry)];
+  std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), uint32_t{0});
+  std::vector<AddressEntry> sorted(entries.size());
+  for (const AddressEntry& entry : entries) sorted[ends[get_bucket(entry)]++] = entry;
+  for (size_t bucket = 0, begin = 0; bucket < kBucketCount; begin = ends[bucket++])
+    std::ranges::sort(std::span(sorted).subspan(begin, ends[bucket] - begin), {},
+                      &AddressEntry::address);
 
-  void write_tables(SortedFileWriter& writer) const {
-    const TableId table =
-        endpoint_ == Endpoint::kSource ? TableId::kSources : TableId::kDestinations;
-    std::vector<uint32_t> offsets(kBucketCount);
-    visit_addresses([&](size_t bucket, const Entry& /*entry*/) { ++offsets[bucket]; });
-    uint32_t entry_count = 0;
-    for (uint32_t& offset : offsets) entry_count += std::exchange(offset, entry_count);
-    std::vector<Entry> entries(entry_count);
-    visit_addresses([&](size_t bucket, const Entry& entry) { entries[offsets[bucket]++] = entry; });
-
-    std::string value;
-    const auto add_entry = [&](const SortKey& key, const GroupTotals& totals) {
-      value.clear();
-      append_group_totals(totals, value);
-      writer.add_entry(key, value);
-    };
+  std::string value;
+  const auto add_entry = [&](const SortKey& key, const GroupTotals& totals) {
+    if (totals.flow_count == 0) return;
+    value.clear();
+    append_group_totals(totals, value);
+    writer.add_entry(key, value);
+  };
+  for (const TableId table : {TableId::kSources, TableId::kDestinations}) {
     std::vector<GroupTotals> bounds(kBucketCount);
-    for (size_t bucket = 0, begin = 0; bucket < kBucketCount; begin = offsets[bucket++]) {
-      const std::span bucket_entries = std::span(entries).subspan(begin, offsets[bucket] - begin);
-      std::ranges::sort(bucket_entries, {}, &Entry::address);
-      for (GroupTotals& bound = bounds[bucket]; const auto& [address, totals] : bucket_entries) {
+    for (size_t bucket = 0, index = 0; bucket < kBucketCount; ++bucket) {
+      for (GroupTotals& bound = bounds[bucket]; index < ends[bucket];) {
+        const NumericAddress& address = sorted[index].address;
+        GroupTotals totals{};
+        for (; index < ends[bucket] && sorted[index].address == address; ++index)
+          totals += sorted[index].totals[table == TableId::kDestinations];
         add_entry(make_address_totals_key(table, bucket, address), totals);
         bound = {std::max(bound.flow_count, totals.flow_count),
                  std::max(bound.packets, totals.packets), std::max(bound.bytes, totals.bytes)};
       }
     }
-    for (size_t bucket = 0; bucket < kBucketCount; ++bucket) {
-      if (bounds[bucket].flow_count > 0)
-        add_entry(make_rollup_key(get_bounds_table(table), {bucket}), bounds[bucket]);
-    }
+    for (size_t bucket = 0; bucket < kBucketCount; ++bucket)
+      add_entry(make_rollup_key(get_bounds_table(table), {bucket}), bounds[bucket]);
   }
-
- private:
-  struct Entry {
-    NumericAddress address;
-    GroupTotals totals;
-  };
-
-  template <typename Visitor>
-  void visit_addresses(Visitor visit) const {
-    const auto visit_entry = [&](const Entry& entry) {
-      visit(compute_bucket(hash_address(0, entry.address), kSavedBucketSeed), entry);
-    };
-    for (const auto& [high, totals] : ipv4_) visit_entry({{4, high, 0}, totals});
-    for (const auto& [bits, totals] : ipv6_) visit_entry({{6, bits.first, bits.second}, totals});
-  }
-
-  const Endpoint endpoint_;
-  absl::flat_hash_map<uint64_t, GroupTotals> ipv4_;
-  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, GroupTotals> ipv6_;
-};
+}
 
 void combine_address_totals(const SortKey& key, std::span<const std::string_view> values,
                             std::string& output) {
@@ -111,38 +94,40 @@ void combine_address_totals(const SortKey& key, std::span<const std::string_view
 const IndexKind kAddressRollup{.name = "address.rollup",
                                .version = 1,
                                .combine_values = combine_address_totals,
-                               .keeps_epoch_files = false,
+                               .is_derived_from_runs = true,
                                .obsolete_name = "address.index"};
 
-void write_address_rollup(const MergedEpoch& epoch, const IndexMetadata& metadata,
+void write_address_rollup(std::span<const RunInput> runs, const IndexMetadata& metadata,
                           size_t memory_bytes, const std::string& path,
                           const std::stop_token& stop) {
-  const std::string part_path = path + ".part";
-  std::optional<SortedFileWriter> writer(std::in_place, part_path);
-  std::vector<IndexFile> parts;
-  const auto finish_part = [&] {
-    writer->finish_file(encode_index_metadata(kAddressRollup, metadata));
-    writer.reset();
-    parts.push_back(open_written_index_file(kAddressRollup, part_path));
+  std::deque<AddressEntry> entries;
+  const auto write_entries = [&](const std::string& output_path) {
+    SortedFileWriter writer(output_path);
+    write_address_tables(std::exchange(entries, {}), writer);
+    writer.finish_file(encode_index_metadata(kAddressRollup, metadata));
   };
-  for (const Endpoint endpoint : kEndpoints) {
-    for (size_t index = 0; index < epoch.get_batch_count();) {
-      if (index > 0) {
-        finish_part();
-        writer.emplace(part_path);
-      }
-      AddressTotals totals(endpoint);
-      do {
+  std::vector<IndexFile> parts;
+  const auto write_part = [&, part_path = path + ".part"] {
+    write_entries(part_path);
+    parts.push_back(open_written_index_file(kAddressRollup, part_path));
+    unlink(part_path.c_str());
+  };
+  const auto decoder = std::make_unique<BlockDecoder>();
+  for (const auto& [run, epochs] : runs) {
+    const std::vector<uint8_t> is_epoch_taken = run->mark_epochs(epochs);
+    for (const RunOrder order : {RunOrder::kByServer, RunOrder::kByClient}) {
+      const std::vector<StripeEntry> stripes = run->list_stripes(order);
+      for (size_t index = 0; index < stripes.size(); ++index) {
         check_not_cancelled(stop);
-        epoch.visit_batch(index, RowKind::kFlows,
-                          std::bind_front(&AddressTotals::add_batch, &totals));
-      } while (++index < epoch.get_batch_count() && totals.estimate_memory_bytes() <= memory_bytes);
-      totals.write_tables(*writer);
+        if (2 * entries.size() * sizeof(AddressEntry) > memory_bytes) write_part();
+        if (index + 1 < stripes.size())
+          prefetch_payload(run->get_file(), stripes[index + 1].offset, stripes[index + 1].size);
+        sum_leading_addresses(*run, order, stripes[index], is_epoch_taken, *decoder, entries);
+      }
     }
   }
-  finish_part();
-  if (parts.size() == 1 && rename(part_path.c_str(), path.c_str()) == 0) return;
-  unlink(part_path.c_str());
+  if (parts.empty()) return write_entries(path);
+  write_part();
   merge_index_files(kAddressRollup, parts, metadata, path, stop);
 }
 

@@ -1,19 +1,20 @@
 // The totals of each source and destination. See docs/formats/index-files.md.
 #pragma once
 
+#include <span>
 #include <stop_token>
 #include <string>
 
 #include "collector/index/index_file.h"
-#include "collector/merge/merged_epoch.h"
+#include "collector/runs/run_writer.h"
 
 namespace flowstitch::collector {
 
 extern const IndexKind kAddressRollup;
 
-// Replaces the file at `path`. An epoch whose addresses exceed `memory_bytes` is summed in several
-// parts, which are then merged. Throws Error.
-void write_address_rollup(const MergedEpoch& epoch, const IndexMetadata& metadata,
+// Replaces the file at `path` with the totals of `runs`. Addresses that exceed `memory_bytes` are
+// written in several parts, which are then merged. Throws Error.
+void write_address_rollup(std::span<const RunInput> runs, const IndexMetadata& metadata,
                           size_t memory_bytes, const std::string& path,
                           const std::stop_token& stop);
 

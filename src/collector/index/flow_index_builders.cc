@@ -14,8 +14,9 @@ std::vector<IndexBuilder> make_flow_index_builders(const RunBuilder& runs) {
   };
   const auto write_addresses = [runs](const IndexMetadata& metadata, const std::string& path,
                                       const std::stop_token& stop) {
-    write_address_rollup(*runs.open_epoch(metadata.epochs[0]), metadata, runs.options.memory_bytes,
-                         path, stop);
+    runs.read_runs(metadata.epochs, [&](std::span<const RunInput> inputs) {
+      write_address_rollup(inputs, metadata, runs.options.memory_bytes, path, stop);
+    });
   };
   const uint64_t timing_bounds = pack_timing_bounds(runs.timing);
   return {{runs.store, kFlowRollup, runs.timing.epoch_us, write_flows, timing_bounds},

@@ -10,7 +10,9 @@ bool is_index_current(const IndexBuilder& builder, const IndexLocation& location
   try {
     const std::optional<IndexFile> file =
         open_index_file(builder.kind, location.get_path(builder.store));
-    return file && file->select_described(epochs, builder.timing_bounds).size() == epochs.size();
+    return file &&
+           select_described_epochs(builder.store, *file, epochs, builder.timing_bounds).size() ==
+               epochs.size();
   } catch (const CorruptDataError&) {
     return false;
   }
@@ -29,52 +31,61 @@ void remove_obsolete_file(const IndexBuilder& builder, IndexLocation location) {
   unlink(location.get_path(builder.store).c_str());
 }
 
-void ensure_epoch_file(const IndexBuilder& builder, const EpochIdentity& identity,
-                       const std::stop_token& stop) {
-  const IndexLocation location = locate_epoch_file(builder.kind, identity.epoch);
-  if (is_index_current(builder, location, {&identity, 1})) return;
+// Writes the file unless it is current.
+void ensure_index_file(const IndexBuilder& builder, const IndexLocation& location,
+                       std::span<const EpochIdentity> epochs,
+                       const IndexBuilder::FileWriter& write_file, const std::stop_token& stop) {
+  if (is_index_current(builder, location, epochs)) return;
   remove_obsolete_file(builder, location);
-  builder.write_epoch_file({builder.epoch_us, {identity}, builder.timing_bounds},
-                           prepare_index_path(builder, location), stop);
+  write_file({builder.epoch_us, {epochs.begin(), epochs.end()}, builder.timing_bounds},
+             prepare_index_path(builder, location), stop);
   prepare_index_path(builder, location);
+}
+
+void remove_epoch_files(const IndexBuilder& builder, std::span<const EpochIdentity> epochs) {
+  for (const EpochIdentity& identity : epochs) {
+    const IndexLocation location = locate_epoch_file(builder.kind, identity.epoch);
+    remove_obsolete_file(builder, location);
+    if (unlink(location.get_path(builder.store).c_str()) == 0)
+      prepare_index_path(builder, location);
+  }
+}
+
+void merge_epoch_files(const IndexBuilder& builder, const IndexMetadata& metadata,
+                       const std::string& path, const std::stop_token& stop) {
+  try {
+    std::vector<IndexFile> inputs;
+    for (const EpochIdentity& identity : metadata.epochs) {
+      inputs.push_back(open_written_index_file(
+          builder.kind, locate_epoch_file(builder.kind, identity.epoch).get_path(builder.store)));
+    }
+    merge_index_files(builder.kind, inputs, metadata, path, stop);
+  } catch (const CorruptDataError&) {
+    remove_epoch_files(builder, metadata.epochs);  // So the next call writes them again.
+    throw;
+  }
 }
 
 }  // namespace
 
 void IndexBuilder::update_epoch(const EpochIdentity& identity, const std::stop_token& stop) const {
-  if (kind.keeps_epoch_files ||
-      !is_index_current(*this, locate_hour_file(kind, identity.epoch), {&identity, 1})) {
-    ensure_epoch_file(*this, identity, stop);
-  }
+  if (kind.is_derived_from_runs &&
+      is_index_current(*this, locate_hour_file(kind, identity.epoch), {&identity, 1}))
+    return;
+  ensure_index_file(*this, locate_epoch_file(kind, identity.epoch), {&identity, 1}, write_file,
+                    stop);
 }
 
 void IndexBuilder::update_hour(std::span<const EpochIdentity> epochs,
                                const std::stop_token& stop) const {
-  const auto remove_epoch_files = [&] {
-    for (const EpochIdentity& identity : epochs) {
-      const IndexLocation location = locate_epoch_file(kind, identity.epoch);
-      if (unlink(location.get_path(store).c_str()) == 0) prepare_index_path(*this, location);
-    }
-  };
   const IndexLocation location = locate_hour_file(kind, epochs.front().epoch);
-  if (!is_index_current(*this, location, epochs)) {
-    remove_obsolete_file(*this, location);
-    std::vector<IndexFile> inputs;
-    for (const EpochIdentity& identity : epochs) {
-      ensure_epoch_file(*this, identity, stop);
-      inputs.push_back(
-          open_written_index_file(kind, locate_epoch_file(kind, identity.epoch).get_path(store)));
-    }
-    try {
-      merge_index_files(kind, inputs, {epoch_us, {epochs.begin(), epochs.end()}, timing_bounds},
-                        prepare_index_path(*this, location), stop);
-    } catch (const CorruptDataError&) {
-      remove_epoch_files();  // So the next call writes them again.
-      throw;
-    }
-    prepare_index_path(*this, location);
+  if (kind.is_derived_from_runs) {
+    ensure_index_file(*this, location, epochs, write_file, stop);
+    return remove_epoch_files(*this, epochs);
   }
-  if (!kind.keeps_epoch_files) remove_epoch_files();
+  for (const EpochIdentity& identity : epochs) update_epoch(identity, stop);
+  ensure_index_file(*this, location, epochs, std::bind_front(merge_epoch_files, std::cref(*this)),
+                    stop);
 }
 
 }  // namespace flowstitch::collector

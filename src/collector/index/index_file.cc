@@ -43,16 +43,6 @@ IndexFile::IndexFile(const IndexKind& kind, FileDescriptor file) : entries_(std:
     metadata_.epochs.push_back(cursor.read_value<EpochIdentity>());
 }
 
-std::vector<EpochIdentity> IndexFile::select_described(std::span<const EpochIdentity> epochs,
-                                                       uint64_t timing_bounds) const {
-  std::vector<EpochIdentity> described;
-  if (timing_bounds != metadata_.timing_bounds) return described;
-  std::ranges::copy_if(epochs, std::back_inserter(described), [&](const EpochIdentity& identity) {
-    return std::ranges::count(metadata_.epochs, identity) > 0;
-  });
-  return described;
-}
-
 std::optional<IndexFile> open_index_file(const IndexKind& kind, const std::string& path) {
   FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
   if (file.get() < 0) return std::nullopt;

@@ -26,7 +26,8 @@ struct IndexKind {
   // Appends the value of a key that has `values` in several files, in the order of those files.
   void (*combine_values)(const SortKey& key, std::span<const std::string_view> values,
                          std::string& output) = nullptr;
-  bool keeps_epoch_files = true;        // Whether they stay once the hour's file exists.
+  // If true, an hour's file is written from its runs and replaces the files of its epochs.
+  bool is_derived_from_runs = false;
   const char* obsolete_name = nullptr;  // Of an earlier release's files that these replace.
 };
 
@@ -46,9 +47,7 @@ class IndexFile {
   const SortedFile& get_entries() const { return entries_; }
   int64_t get_epoch_us() const { return metadata_.epoch_us; }
   const std::vector<EpochIdentity>& get_epochs() const { return metadata_.epochs; }
-  // Those of `epochs` that the file describes with exactly their objects and these bounds.
-  std::vector<EpochIdentity> select_described(std::span<const EpochIdentity> epochs,
-                                              uint64_t timing_bounds) const;
+  uint64_t get_timing_bounds() const { return metadata_.timing_bounds; }
 
  private:
   SortedFile entries_;

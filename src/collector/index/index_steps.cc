@@ -17,11 +17,17 @@ std::vector<Step> make_index_steps(ObjectStore& store, const Timing& timing,
         list_epoch_identities(store.list_local_epochs(first - 1, task.last), first);
     const bool is_whole_hour = task.last + 1 - first == kEpochsPerHour;
     const auto run_builder = [&](const auto& builder) {
+      if (is_whole_hour && !epochs.empty()) return builder.update_hour(epochs, task.stop);
       for (const EpochIdentity& identity : epochs) builder.update_epoch(identity, task.stop);
-      if (is_whole_hour && !epochs.empty()) builder.update_hour(epochs, task.stop);
     };
-    std::ranges::for_each(builders, run_builder);
-    run_builder(runs);  // Last, because the batches may be deleted once the hour's run exists.
+    // The batches may be deleted once the hour's run exists.
+    for (const IndexBuilder& builder : builders) {
+      if (!builder.kind.is_derived_from_runs) run_builder(builder);
+    }
+    run_builder(runs);
+    for (const IndexBuilder& builder : builders) {
+      if (builder.kind.is_derived_from_runs) run_builder(builder);
+    }
     return StepResult::kDone;
   };
   const int64_t debounce_us = timing.epoch_us / 4;

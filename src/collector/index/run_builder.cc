@@ -36,19 +36,16 @@ void write_missing_runs(const RunBuilder& builder, std::vector<EpochIdentity> ep
 }
 
 // Whether the hour needs no further run. Removes from `epochs` those that keep their own.
-bool has_hour_run(const RunBuilder& builder, std::span<const OpenRun> runs,
-                  std::vector<EpochIdentity>& epochs) {
+bool has_hour_run(const RunBuilder& builder, std::vector<EpochIdentity>& epochs) {
   std::vector<EpochIdentity> remaining = epochs;
   open_derived_run(builder.store, builder.timing, locate_hour_run(epochs.front().epoch), remaining);
   if (remaining.empty()) return true;
-  remaining = epochs;
-  std::erase_if(remaining, [&](const EpochIdentity& identity) {
-    return std::ranges::none_of(runs, [&](const OpenRun& run) {
-      return run.is_saved && std::ranges::count(run.epochs, identity.epoch) > 0;
-    });
+  std::vector<EpochIdentity> changed = epochs;
+  if (open_saved_runs(builder.store, changed).empty() || changed.size() >= kMinChangedEpochCount)
+    return false;
+  std::erase_if(epochs, [&](const EpochIdentity& identity) {
+    return std::ranges::count(changed, identity) > 0;
   });
-  if (remaining.empty() || epochs.size() - remaining.size() >= kMinChangedEpochCount) return false;
-  epochs = std::move(remaining);
   return true;
 }
 
@@ -72,6 +69,22 @@ EpochRows describe_epoch_rows(const MergedEpoch& epoch, const Timing& timing) {
       }};
 }
 
+void RunBuilder::read_runs(std::vector<EpochIdentity> epochs,
+                           const std::function<void(std::span<const RunInput>)>& read) const {
+  const std::vector<OpenRun> runs = open_runs(store, timing, epochs);
+  if (!epochs.empty())
+    throw UnavailableError("the run of epoch {} was deleted", epochs.front().epoch);
+  try {
+    read(std::vector<RunInput>(runs.begin(), runs.end()));
+  } catch (const CorruptDataError& error) {
+    for (const OpenRun& run : runs) {
+      const RunFile& file = run.run->get_file();
+      if (!find_damaged_pages(file, 0, file.get_page_count()).empty()) run.handle_damage(error);
+    }
+    throw;
+  }
+}
+
 void RunBuilder::update_epoch(const EpochIdentity& identity, const std::stop_token& stop) const {
   write_missing_runs(*this, {identity}, stop);
 }
@@ -80,22 +93,11 @@ void RunBuilder::update_hour(std::span<const EpochIdentity> epochs,
                              const std::stop_token& stop) const {
   std::vector<EpochIdentity> merged_epochs(epochs.begin(), epochs.end());
   write_missing_runs(*this, merged_epochs, stop);
-  std::vector<EpochIdentity> missing_epochs = merged_epochs;
-  const std::vector<OpenRun> runs = open_runs(store, timing, missing_epochs);
-  if (!missing_epochs.empty())
-    throw UnavailableError("the run of epoch {} was deleted", missing_epochs.front().epoch);
-  if (!has_hour_run(*this, runs, merged_epochs)) {
-    const std::vector<RunInput> inputs(runs.begin(), runs.end());
-    try {
+  if (!has_hour_run(*this, merged_epochs)) {
+    read_runs(merged_epochs, [&](std::span<const RunInput> inputs) {
       write_run_file(*this, locate_hour_run(epochs.front().epoch), /*is_synced=*/true, stop,
                      std::bind_front(merge_runs, inputs));
-    } catch (const CorruptDataError& error) {
-      for (const OpenRun& run : runs) {
-        const RunFile& file = run.run->get_file();
-        if (!find_damaged_pages(file, 0, file.get_page_count()).empty()) run.handle_damage(error);
-      }
-      throw;
-    }
+    });
   }
   for (const EpochIdentity& identity : merged_epochs) {
     if (unlink(locate_epoch_run(identity.epoch).get_path(store).c_str()) == 0)

@@ -30,6 +30,9 @@ struct RunBuilder {
 
   void update_epoch(const EpochIdentity& identity, const std::stop_token& stop) const;
   void update_hour(std::span<const EpochIdentity> epochs, const std::stop_token& stop) const;
+  // Passes on the runs of `epochs`, which must be current. Deletes those that `read` finds damaged.
+  void read_runs(std::vector<EpochIdentity> epochs,
+                 const std::function<void(std::span<const RunInput>)>& read) const;
 };
 
 }  // namespace flowstitch::collector

@@ -45,6 +45,16 @@ OpenRun open_derived_run(ObjectStore& store, const Timing& timing, const IndexLo
   return open_run(store, timing, location.get_path(store), /*is_saved=*/false, epochs);
 }
 
+std::vector<OpenRun> open_saved_runs(ObjectStore& store, std::vector<EpochIdentity>& epochs) {
+  std::vector<OpenRun> runs;
+  if (epochs.empty()) return runs;
+  for (std::string& path : store.list_saved_runs(epochs.front().epoch, epochs.back().epoch)) {
+    OpenRun run = open_run(store, {}, std::move(path), /*is_saved=*/true, epochs);
+    if (!run.epochs.empty()) runs.push_back(std::move(run));
+  }
+  return runs;
+}
+
 std::vector<OpenRun> open_runs(ObjectStore& store, const Timing& timing,
                                std::vector<EpochIdentity>& epochs) {
   std::vector<OpenRun> runs;
@@ -52,9 +62,7 @@ std::vector<OpenRun> open_runs(ObjectStore& store, const Timing& timing,
     if (!run.epochs.empty()) runs.push_back(std::move(run));
   };
   const auto add_saved_runs = [&] {
-    if (epochs.empty()) return;
-    for (std::string& path : store.list_saved_runs(epochs.front().epoch, epochs.back().epoch))
-      add_run(open_run(store, timing, std::move(path), /*is_saved=*/true, epochs));
+    for (OpenRun& run : open_saved_runs(store, epochs)) add_run(std::move(run));
   };
   const auto add_hour_run = [&] {
     if (!epochs.empty())

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <atomic>
 #include <bitset>
-#include <numeric>
 
 #include "collector/index/varint.h"
 #include "collector/runs/block_decoder.h"
@@ -81,8 +80,7 @@ void read_stripe_rows(const Run& run, RunOrder order, const StripeEntry& entry,
                       const BatchTable& batches, const auto& handle_rows) {
   prefetch_payload(run.get_file(), entry.offset, entry.size);
   StripeReader stripe(run.get_file(), order, entry);
-  std::vector<uint32_t> blocks(stripe.get_blocks().size());
-  std::iota(blocks.begin(), blocks.end(), 0);
+  const std::vector<uint32_t> blocks = stripe.list_blocks();
   stripe.load_groups(blocks, kAllGroups);
   const auto decoder = std::make_unique<BlockDecoder>();
   std::vector<uint32_t> rows;

@@ -163,9 +163,7 @@ class RunSearch::TaskRunner {
     if (task_.is_by_address)
       return find_address_blocks(stripe, entry, *bounds_.addresses, *decoder_);
     if (bounds_.ports) return find_port_blocks(stripe, *bounds_.ports, *decoder_);
-    std::vector<uint32_t> blocks(stripe.get_blocks().size());
-    std::iota(blocks.begin(), blocks.end(), 0);
-    return blocks;
+    return stripe.list_blocks();
   }
 
   void select_rows() {

@@ -1,6 +1,7 @@
 #include "collector/runs/stripe.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "collector/index/varint.h"
 #include "collector/runs/block_encoder.h"
@@ -93,6 +94,12 @@ StripeReader::StripeReader(const RunFile& file, RunOrder order, const StripeEntr
   });
   if (offset != entry.size)
     throw CorruptDataError("the blocks of a stripe of {} bytes end at {}", entry.size, offset);
+}
+
+std::vector<uint32_t> StripeReader::list_blocks() const {
+  std::vector<uint32_t> indexes(blocks_.size());
+  std::iota(indexes.begin(), indexes.end(), 0);
+  return indexes;
 }
 
 template <typename Visitor>

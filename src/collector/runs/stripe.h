@@ -45,6 +45,7 @@ class StripeReader {
 
   RunOrder get_order() const { return order_; }
   std::span<const BlockEntry> get_blocks() const { return blocks_; }
+  std::vector<uint32_t> list_blocks() const;  // All indexes.
 
   // Start reading `groups` of the ascending `block_indexes`, or read them with few system calls.
   void prefetch_groups(std::span<const uint32_t> block_indexes, GroupMask groups) const;

@@ -244,7 +244,9 @@ TEST_F(IndexedQueryTest, SavedRunIsWrittenAgainOnlyOnceSixOfItsEpochsHaveChanged
   indexed_.update_indexes();
   save_hour_runs();
   save_flows(kFirst + 90, 1, 100);
+  remove_overlays();
   indexed_.update_indexes();
+  EXPECT_EQ(remove_overlays(), kShardCount);
   EXPECT_EQ(list_files("/flows.run").size(), kShardCount);
   EXPECT_EQ(list_files("/hour.flows.run").size(), 0);
   compare_all_answers();
@@ -253,6 +255,18 @@ TEST_F(IndexedQueryTest, SavedRunIsWrittenAgainOnlyOnceSixOfItsEpochsHaveChanged
   EXPECT_EQ(list_files("/flows.run").size(), 0);
   EXPECT_EQ(list_files("/hour.flows.run").size(), kShardCount);
   compare_all_answers();
+}
+
+TEST_F(IndexedQueryTest, OtherTimingBoundsRebuildNothingOfSavedRuns) {
+  indexed_.builder_timing.clock_error_us *= 2;
+  indexed_.update_indexes();
+  save_hour_runs();
+  remove_overlays();
+  indexed_.builder_timing = {};
+  indexed_.update_indexes();
+  compare_all_answers();
+  EXPECT_EQ(remove_overlays(), 0);
+  EXPECT_TRUE(list_files("flows.run").empty());
 }
 
 TEST_F(IndexedQueryTest, DamagedPagesOfASavedRunAreRepairedDuringTheQuery) {

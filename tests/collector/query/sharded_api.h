@@ -76,14 +76,15 @@ class ShardedApi {
           if (merges_hours) builder.update_hour(epochs, {});
         }
       };
-      const RunBuilder runs{shard.store, {}, open_epoch, options};
-      std::ranges::for_each(make_flow_index_builders(runs), run_builder);
+      const RunBuilder runs{shard.store, builder_timing, open_epoch, options};
       run_builder(runs);
+      std::ranges::for_each(make_flow_index_builders(runs), run_builder);
     }
   }
 
   MemoryObjectStore& get_store(uint16_t shard) { return shards_[shard].store; }
 
+  Timing builder_timing;
   std::stop_source cancellation;
   std::function<void(uint16_t shard, const ApiRequest& request)> observe_request;
   std::optional<uint16_t> unavailable_shard;
