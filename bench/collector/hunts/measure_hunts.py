@@ -7,7 +7,7 @@ from collections import Counter
 from collections.abc import Iterator
 from contextlib import ExitStack, contextmanager
 
-from collectors import PROGRAM, REPLICA_COUNT, read_cpu_seconds
+from collectors import EPOCH_SECONDS, PROGRAM, REPLICA_COUNT, read_cpu_seconds
 from hunt_history import HuntHistory, add_hunt_options, open_hunt_history
 from stored_history import evict_cached_pages, read_disk_bytes, wait_until_idle
 
@@ -53,14 +53,16 @@ def run_replicas(history: HuntHistory, cores: str | None) -> Iterator[int]:
 def measure_hunt(history: HuntHistory, name: str, epoch_count: int, process_id: int) -> str:
     collectors = history.collectors
     output_path = collectors.directory / "answer.csv"
-    first_epoch = history.first_epoch + history.epoch_count - epoch_count
+    end_epoch = history.first_epoch + history.epoch_count
     command = [str(PROGRAM), "query", f"--config={collectors.get_config_path()}", "--quiet"]
-    command += [f"--epoch={first_epoch}", f"--epoch-count={epoch_count}", "--format=csv"]
+    for option, epoch in (("--from", end_epoch - epoch_count), ("--to", end_epoch)):
+        command += [option, time.strftime("%Y-%m-%dT%H:%MZ", time.gmtime(epoch * EPOCH_SECONDS))]
+    command += ["--format=csv", *list_query_options(history, name)]
     evict_cached_pages(collectors.get_data_directory(0))
     disk_bytes, cpu_seconds = read_disk_bytes(process_id), read_cpu_seconds(process_id)
     with output_path.open("wb") as output:
         start = time.monotonic()
-        subprocess.run(command + list_query_options(history, name), stdout=output, check=True)
+        subprocess.run(command, stdout=output, check=True)
         wall_seconds = time.monotonic() - start
     disk_bytes = read_disk_bytes(process_id) - disk_bytes
     cpu_seconds = read_cpu_seconds(process_id) - cpu_seconds

@@ -57,13 +57,10 @@ RunWriterOptions get_default_run_options() {
 }
 
 EpochRows describe_epoch_rows(const MergedEpoch& epoch, const Timing& timing) {
-  const auto& objects = epoch.get_snapshot().objects;
-  const auto batches = std::ranges::equal_range(
-      objects, ObjectKind::kBatch, {}, [](const StoredObject& object) { return object.id.kind; });
   return {
       {epoch.get_identity(), epoch.get_revision(), pack_timing_bounds(timing), kMergeRulesVersion},
       timing.epoch_us,
-      {batches.begin(), batches.end()},
+      epoch.read_batches(),
       [&epoch](size_t batch_index, RowKind kind, const std::function<void(RowChunk&)>& visit) {
         epoch.visit_batch(batch_index, kind, visit);
       }};

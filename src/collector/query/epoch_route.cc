@@ -30,13 +30,8 @@ void add_status(const EpochStatus& status, EpochStatuses& statuses) {
 void add_local_statuses(MergeService& merge_service, const EpochRange& range, bool must_merge,
                         EpochStatuses& statuses) {
   for (const auto& [first, last] : merge_service.split_period(range.first, range.last)) {
-    if (must_merge) {
-      for (const auto& epoch : merge_service.read_epochs(first, last))
-        add_status(epoch->get_status(), statuses);
-    } else {
-      for (const auto& status : merge_service.read_statuses(first, last))
-        add_status(status, statuses);
-    }
+    for (const auto& status : merge_service.read_statuses(first, last, must_merge))
+      add_status(status, statuses);
   }
 }
 

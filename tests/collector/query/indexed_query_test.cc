@@ -257,6 +257,16 @@ TEST_F(IndexedQueryTest, SavedRunIsWrittenAgainOnlyOnceSixOfItsEpochsHaveChanged
   compare_all_answers();
 }
 
+TEST_F(IndexedQueryTest, OldestServedEpochIsReadFromItsRun) {
+  indexed_.update_indexes();
+  save_hour_runs();
+  remove_overlays();
+  for (uint16_t shard = 0; shard < kShardCount; ++shard)
+    indexed_.get_store(shard).set_first_served_epoch(kFirst + 59);
+  compare_all_answers(59, 121);
+  EXPECT_EQ(remove_overlays(), 0);
+}
+
 TEST_F(IndexedQueryTest, OtherTimingBoundsRebuildNothingOfSavedRuns) {
   indexed_.builder_timing.clock_error_us *= 2;
   indexed_.update_indexes();

@@ -150,6 +150,9 @@ uint64_t ShardScanner::scan_rows(const RowSource& source, const std::stop_token&
   for (const EpochIdentity& identity : epochs) {
     revision = mix_hash(mix_hash(revision, identity.digest), identity.previous_digest);
   }
+  // The predecessor of the oldest served epoch is retained, but not listed.
+  if (!epochs.empty() && epochs[0].epoch == store.get_first_served_epoch())
+    epochs[0].previous_digest = store.read_local(epochs[0].epoch - 1)->digest;
   if (rollups.kind != nullptr) {
     epochs = read_index_files(store, *rollups.kind, merge_service.get_timing(), std::move(epochs),
                               threads, cancellation, rollups.read_file);
