@@ -2,6 +2,7 @@ import {fetchBills, fetchCsv, fetchJson} from './api.js';
 import {initializeClosedPeriods, refreshClosedPeriods} from './closed_periods.js';
 import {createDownloadButton} from './controls.js';
 import {createElement, createMarker, createNote, createTable, fillControls, fitTable, getControl, getElement} from './dom.js';
+import {describeFloodedUsage} from './floods.js';
 import {makeSelectable} from './focus.js';
 import * as format from './format.js';
 import {createPager, PAGE_SIZE, slicePage} from './pager.js';
@@ -176,7 +177,8 @@ function listBillCells(bill) {
     format.formatRate(bill.billable_bps),
     createCoverageMarker(bill.measured_flow_coverage),
     createByteCoverageCell(bill),
-    createCoverageMarker(bill.min_coverage),
+    createElement(
+        'span', 'qualified', createCoverageMarker(bill.min_coverage), describeFloodedUsage(bill)),
     format.formatCount(bill.missing_epoch_count),
     ...[bill.inbound_p95_bps, bill.outbound_p95_bps, bill.sum_p95_bps].map(format.formatRate),
     ...[bill.inbound_bytes, bill.outbound_bytes, bill.unproven_bytes].map(format.formatBytes),

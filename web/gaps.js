@@ -1,16 +1,18 @@
 import {createNote, createScrollArea, createTable} from './dom.js';
+import {createFloodTable} from './floods.js';
 import {formatCount, formatIdentifier, formatLoss, NO_DATA_TEXT} from './format.js';
 
 const HEADINGS = ['Router', 'Reason', 'Loss of bound', 'Paths', 'Refused flows', 'Packets'];
 
 /** @param {EpochReport} report */
 export function createEpochGaps(report) {
-  return [createGapTable(report.gaps)];
+  return [...createFloodTable(report), createGapTable(report.gaps)];
 }
 
 /** @param {Period} period */
 export function createPeriodGaps(period) {
-  return [period.reported_epoch_count > 0 ? createGapTable(period.gaps) : createNote(NO_DATA_TEXT)];
+  if (period.reported_epoch_count === 0) return [createNote(NO_DATA_TEXT)];
+  return [...createFloodTable(period), createGapTable(period.gaps)];
 }
 
 /** @param {Gap[]} gaps */

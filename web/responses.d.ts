@@ -31,7 +31,22 @@ interface Gap {
   packet_count: number;
 }
 
-interface Totals extends TimeRange, Coverage {
+interface FloodPrefix {
+  prefix: string;
+  side: string;
+  retained_share: number;
+  refused_flow_count: number;
+  refused_byte_count: number;
+  router_count: number;
+}
+
+interface Floods {
+  flood_prefix_count?: number;
+  flood_prefixes?: FloodPrefix[];
+}
+
+interface Totals extends TimeRange, Coverage, Floods {
+  without_floods?: {min_coverage: number, min_listed_coverage: number};
   is_final: boolean;
   record_count: number;
   peak_utilization: number;
@@ -138,7 +153,7 @@ interface RevisionStatus {
 }
 
 interface SearchResult {
-  summary: {coverage: Period, row_count?: number};
+  summary: {coverage: Period, row_count?: number, matching_floods?: Floods};
   rows: Record<string, FieldValue>[];
 }
 
@@ -166,6 +181,7 @@ interface Usage extends Coverage {
   missing_epoch_count: number;
   unmeasured_epoch_count: number;
   partial_byte_coverage: number|null;
+  flood_retained_share?: number|null;
 }
 
 interface Bill extends Usage {

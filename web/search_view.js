@@ -1,6 +1,7 @@
 import {fetchCsv, fetchJson} from './api.js';
 import {createDownloadButton} from './controls.js';
 import {createElement, createNote, fitTable} from './dom.js';
+import {describeFloods} from './floods.js';
 import {formatCause, formatPeriodCoverage, formatTimeRange} from './format.js';
 import {createPager, getPageOffset, PAGE_SIZE, slicePage} from './pager.js';
 import {Panel} from './panel.js';
@@ -52,8 +53,9 @@ async function fetchPage(signal) {
 function createSearchResult({request, result}) {
   const {coverage, row_count: totalCount} = result.summary;
   const rowCount = totalCount ?? result.rows.length;
-  const summary =
-      createNote(`${formatTimeRange(coverage)}. ${describeCoverage(coverage, rowCount)}`);
+  const summary = createNote(
+      `${formatTimeRange(coverage)}. ${describeCoverage(coverage, rowCount)}` +
+      describeFloods(result.summary.matching_floods));
   if (rowCount === 0 && coverage.reported_epoch_count === 0) return [summary];
   if (!coverage.is_final) {
     summary.append(

@@ -20,7 +20,9 @@ export function createTiles(report) {
     createCoverageTile(
         'Byte coverage', report.byte_coverage,
         report.byte_coverage === null ? 'not measured' : 'lower bound'),
-    createCoverageTile('Worst path', report.min_coverage, 'lower bound for all traffic'),
+    createCoverageTile(
+        'Worst path', report.min_coverage,
+        describeOtherFlows(report) ?? 'lower bound for all traffic'),
     createCoverageTile(
         'Worst listed path', report.min_listed_coverage,
         historyReason ? `incomplete history: ${historyReason}` : `${pathCounts} fully covered`),
@@ -31,6 +33,12 @@ export function createTiles(report) {
         'Manifests', formatCount(report.manifest_count), `of ${report.router_count} routers`,
         report.manifest_count < report.router_count ? 'warning low' : ''),
   ];
+}
+
+/** @param {EpochReport} report */
+function describeOtherFlows({flood_prefix_count: floodCount, without_floods: bounds}) {
+  return floodCount && bounds ? `${format.formatCoverage(bounds.min_coverage)} without floods` :
+                                null;
 }
 
 /**

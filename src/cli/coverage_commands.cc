@@ -21,6 +21,7 @@ struct ViewOptions {
 struct CoverageOptions : ViewOptions {
   std::map<std::string, std::string> path_parameters;  // An empty value is absent.
   bool is_summary = false;
+  bool omits_floods = false;
 };
 
 void add_view_options(CLI::App& command, ViewOptions& options) {
@@ -62,12 +63,15 @@ void run_coverage(const CoverageOptions& options) {
     if (is_period) throw InputError("--{} applies to one epoch, not to --from and --to", name);
     request.parameters.emplace(name, value);
   }
+  if (is_period && options.omits_floods)
+    throw InputError("--without-floods applies to one epoch, not to --from and --to");
   if (!is_period && !options.is_summary) {
     if (options.format == "table") {
       if (request.parameters.empty()) request.parameters.emplace("below", "1");
       if (!request.get_text("limit")) request.parameters.emplace("limit", kDefaultTablePathLimit);
     }
     request.parameters.emplace(options.format == "table" ? "details" : "paths", "true");
+    if (options.omits_floods) request.parameters.emplace("without_floods", "true");
   }
   options.time_range.apply_to(request);
   const ApiClient client = make_api_client(options.client);
@@ -95,6 +99,10 @@ void add_coverage_command(CLI::App& app) {
       "coverage", "Show the coverage of an epoch's paths, or of a period's epochs");
   add_view_options(command, *options);
   auto* summary = command.add_flag("--summary", options->is_summary, "List no paths");
+  command
+      .add_flag("--without-floods", options->omits_floods,
+                "List the paths' bounds for the flows outside the flood prefixes")
+      ->excludes(summary);
   for (const auto& [name, description] :
        {std::pair<std::string, std::string>{"ingress", "Only paths that start at this router"},
         {"egress", "Only paths that end at this router"},

@@ -89,11 +89,35 @@ std::string format_gaps(const Json& response) {
          (hidden_count > 0 ? fmt::format("and {} more gaps\n", hidden_count) : "");
 }
 
+// One line for each of the first flood prefixes of `totals`. Collectors of release 0.6.0 list none.
+std::string format_floods(std::string_view label, const Json& totals) {
+  constexpr size_t kMaxFloodLineCount = 5;
+  const size_t count = totals.value("flood_prefix_count", size_t{0});
+  std::string text;
+  for (size_t index = 0; index < std::min(count, kMaxFloodLineCount); ++index) {
+    const Json& flood = totals.at("flood_prefixes").at(index);
+    text += fmt::format(
+        "{}{} net {}: at least {} retained, {} flows refused, in {} epoch(s)\n", label,
+        flood.at("side").get<std::string>(), flood.at("prefix").get<std::string>(),
+        format_figure(flood, "retained_share"), get_count_text(flood, "refused_flow_count"),
+        get_count_text(flood, "epoch_count"));
+  }
+  if (count > kMaxFloodLineCount)
+    text += fmt::format("{}and {} more prefixes\n", label, count - kMaxFloodLineCount);
+  return text;
+}
+
+std::string format_other_flows(std::string_view label, const Json& totals) {
+  if (totals.value("flood_prefix_count", 0) == 0) return "";
+  return fmt::format("{}{}\n", label, format_bounds(totals.at("without_floods")));
+}
+
 std::string format_totals(const Json& totals) {
-  return fmt::format("Coverage      {}\nBound         {}\nRecords       {}{}\n",
-                     format_measurements(totals), format_bounds(totals),
-                     get_count_text(totals, "record_count"),
-                     totals.at("is_final") ? "" : " (more may arrive)");
+  return fmt::format(
+      "Coverage      {}\nBound         {}\n{}{}Records       {}{}\n", format_measurements(totals),
+      format_bounds(totals), format_floods("Flood         ", totals),
+      format_other_flows("Other flows   ", totals), get_count_text(totals, "record_count"),
+      totals.at("is_final") ? "" : " (more may arrive)");
 }
 
 std::string format_paths(const Json& paths) {
@@ -186,10 +210,13 @@ std::string format_period_text(const std::string& body) {
 
 std::string format_query_summary(const std::string& summary_json) {
   constexpr size_t kMaxListedGapCount = 5;
-  const auto coverage = Json::parse(summary_json).at("coverage");
+  const Json summary = Json::parse(summary_json);
+  const Json& coverage = summary.at("coverage");
   std::string text = fmt::format(
       "Coverage from {} to {}: {}; {}\n", format_time(coverage.at("start_us")),
       format_time(coverage.at("end_us")), format_measurements(coverage), format_bounds(coverage));
+  text += format_floods("Flood: ", summary.value("matching_floods", Json::object())) +
+          format_other_flows("Outside the flood prefixes: ", coverage);
   if (!coverage.at("is_final")) text += "More records may still arrive for this period.\n";
   const uint64_t unreported_count = coverage.at("epoch_count").get<uint64_t>() -
                                     coverage.at("reported_epoch_count").get<uint64_t>();

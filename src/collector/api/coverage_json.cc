@@ -4,6 +4,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "collector/api/flood_json.h"
 #include "collector/coverage/path_losses.h"
 #include "collector/coverage/summary_metrics.h"
 #include "common/base/hash_ranges.h"
@@ -50,6 +51,11 @@ void add_figures(const CoverageTotals& totals, Json& object) {
   object["min_listed_coverage"] = totals.min_listed_coverage;
   object["unlisted_path_coverage"] = totals.unlisted_path_coverage;
   object["expected_coverage"] = totals.expected_coverage;
+  object["flood_prefix_count"] = totals.floods.size();
+  const auto [listed_coverage, unlisted_coverage] = totals.without_floods;
+  object["without_floods"] = {{"min_coverage", std::min(listed_coverage, unlisted_coverage)},
+                              {"min_listed_coverage", listed_coverage},
+                              {"unlisted_path_coverage", unlisted_coverage}};
 }
 
 // Covers the fields that can change without a new manifest, so that equal revisions have equal
@@ -166,14 +172,19 @@ Json describe_summary(const Deployment& deployment, const pb::CoverageSummary& s
       {"router_count", summary.router_count()},
       {"path_count", summary.path_count()},
       {"full_path_count", summary.full_path_count()}};
-  add_figures(sum_figures(std::array{EpochFigures(summary)}, 1), report);
+  const CoverageTotals totals = sum_figures(std::array{EpochFigures(summary)}, 1);
+  add_figures(totals, report);
+  report["without_floods"]["full_path_count"] = summary.has_without_floods()
+                                                    ? summary.without_floods().full_path_count()
+                                                    : summary.full_path_count();
+  report.update(describe_floods(totals.floods));
   Json& gaps = report["gaps"] = Json::array();
   for (const pb::Gap& gap : summary.gaps()) gaps.push_back(describe_gap(deployment, gap));
   return report;
 }
 
 Json describe_period_totals(const Timing& timing, const EpochRange& range,
-                            const CoveragePeriod& period) {
+                            const CoveragePeriod& period, bool lists_floods) {
   const uint64_t epoch_count = range.get_epoch_count();
   const CoverageTotals totals = period.sum_range(range);
   Json result = {{"start_us", timing.get_start_us(range.first)},
@@ -186,12 +197,13 @@ Json describe_period_totals(const Timing& timing, const EpochRange& range,
                  {"worst_epoch", describe_optional(totals.worst_epoch)},
                  {"is_final", period.is_final(range)}};
   add_figures(totals, result);
+  if (lists_floods) result.update(describe_floods(totals.floods));
   return result;
 }
 
 Json describe_period(const Deployment& deployment, const EpochRange& range,
                      const CoveragePeriod& period) {
-  Json result = describe_period_totals(deployment.timing, range, period);
+  Json result = describe_period_totals(deployment.timing, range, period, /*lists_floods=*/true);
   result["pending_epoch_count"] = period.get_pending_epoch_count();
   std::vector<PeriodGap> gaps = period.rank_gaps();
   result["gap_count"] = gaps.size();

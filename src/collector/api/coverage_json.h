@@ -19,7 +19,8 @@ nlohmann::ordered_json describe_summary(const Deployment& deployment,
 
 // An epoch of `range` that `period` lacks has coverage 0.
 nlohmann::ordered_json describe_period_totals(const Timing& timing, const EpochRange& range,
-                                              const CoveragePeriod& period);
+                                              const CoveragePeriod& period,
+                                              bool lists_floods = false);
 // The totals and the largest gaps. `range` must include every epoch of `period`.
 nlohmann::ordered_json describe_period(const Deployment& deployment, const EpochRange& range,
                                        const CoveragePeriod& period);

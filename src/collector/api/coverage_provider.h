@@ -7,6 +7,7 @@
 #include <string>
 #include <vector>
 
+#include "collector/coverage/flood_totals.h"
 #include "common/api/time_range.h"
 #include "common/base/context.h"
 
@@ -28,6 +29,7 @@ struct PeriodCoverage {
   bool has_unobserved_link = false;   // Of any epoch. See CoverageSummary.
   // Ascending: the reported epochs whose traffic agrees with their listed routes.
   std::vector<Epoch> confirmed_route_epochs = {};
+  std::vector<FloodTotal> floods = {};  // By descending refused flows.
 };
 
 // The unexpired epochs since the deployment began that lack records which are late or lost.

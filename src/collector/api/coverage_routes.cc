@@ -68,6 +68,11 @@ PathSelection parse_path_selection(const Deployment& deployment, const ApiReques
           request.get_number("below", 0, 1), request.get_integer("limit", 1, kMaxPathLimit)};
 }
 
+EpochReportPointer select_flows(const EpochReportPointer& report, const ApiRequest& request) {
+  const EpochReportPointer& others = report->get_report_without_floods();
+  return request.get_flag("without_floods") && others ? others : report;
+}
+
 ApiResponse serve_paths(const CoverageSources& sources, const EpochReportPointer& report,
                         const ApiRequest& request) {
   const Deployment& deployment = sources.context.deployment;
@@ -76,19 +81,19 @@ ApiResponse serve_paths(const CoverageSources& sources, const EpochReportPointer
   std::string summary =
       format_json(describe_summary(deployment, *sources.summaries.summarize_report(*report)));
   summary.pop_back();
-  return {
-      .write_body = [&deployment, report, selection, has_details, summary](const ByteSink& sink) {
-        sink(summary + ",\"paths\":[");
-        write_paths(deployment, *report, selection, has_details, sink);
-        sink("\n]}");
-      }};
+  return {.write_body = [&deployment, report = select_flows(report, request), selection,
+                         has_details, summary](const ByteSink& sink) {
+    sink(summary + ",\"paths\":[");
+    write_paths(deployment, *report, selection, has_details, sink);
+    sink("\n]}");
+  }};
 }
 
 ApiResponse serve_pairs(const CoverageSources& sources, const EpochReportPointer& report,
                         const ApiRequest& request) {
   const size_t max_size = request.get_integer("max_size", 1, kNoRouter).value_or(kNoRouter);
-  return {.write_body = [&deployment = sources.context.deployment, report,
-                         max_size](const ByteSink& sink) {
+  return {.write_body = [&deployment = sources.context.deployment,
+                         report = select_flows(report, request), max_size](const ByteSink& sink) {
     write_pairs(deployment, *report, max_size, sink);
   }};
 }
@@ -152,37 +157,41 @@ ApiRoutes make_coverage_routes(const CoverageSources& sources) {
     return std::bind_front(serve_epoch, sources, handler);
   };
   const ApiParameter epoch{"epoch", "Default: the latest reported epoch", "integer"};
-  return {
-      {"GET", "/v1/coverage", "Coverage and gaps of a period",
-       add_time_range_parameters({{"points", "Greatest length of the series", "integer"}}),
-       std::bind_front(serve_period, sources),
-       "The period's totals, its 100 largest gaps, and the totals of its equal parts"},
-      {"GET",
-       "/v1/report",
-       "Coverage report of one epoch",
-       {epoch,
-        {"paths", "List paths. Each of the following parameters implies it", "boolean"},
-        {"ingress", "Only paths that start at this router"},
-        {"egress", "Only paths that end at this router"},
-        {"router", "Only paths through this router"},
-        {"below", "Only paths with less than this coverage", "number"},
-        {"limit", "Only this many paths, by ascending coverage", "integer"},
-        {"details", "Add each hop's ranges and the reasons for each loss", "boolean"}},
-       std::bind_front(serve_report, sources),
-       "The report, with one path per line. Status 404 until it is published, and once "
-       "it has expired"},
-      {"GET",
-       "/v1/report/pairs",
-       "Coverage of each ingress-egress pair in one epoch",
-       {epoch, {"max_size", "Group consecutive routers into at most this many rows", "integer"}},
-       bind_report(serve_pairs),
-       "Two matrices of lower bounds, with one row per ingress router"},
-      {"GET",
-       "/v1/report/routers",
-       "Flow table utilization in one epoch",
-       {epoch},
-       bind_report(serve_routers),
-       "One entry per router"}};
+  const ApiParameter without_floods{
+      "without_floods", "Give the bounds of the flows outside the flood prefixes", "boolean"};
+  return {{"GET", "/v1/coverage", "Coverage and gaps of a period",
+           add_time_range_parameters({{"points", "Greatest length of the series", "integer"}}),
+           std::bind_front(serve_period, sources),
+           "The period's totals, its 100 largest gaps, and the totals of its equal parts"},
+          {"GET",
+           "/v1/report",
+           "Coverage report of one epoch",
+           {epoch,
+            {"paths", "List paths. Each of the following parameters implies it", "boolean"},
+            {"ingress", "Only paths that start at this router"},
+            {"egress", "Only paths that end at this router"},
+            {"router", "Only paths through this router"},
+            {"below", "Only paths with less than this coverage", "number"},
+            {"limit", "Only this many paths, by ascending coverage", "integer"},
+            {"details", "Add each hop's ranges and the reasons for each loss", "boolean"},
+            without_floods},
+           std::bind_front(serve_report, sources),
+           "The report, with one path per line. Status 404 until it is published, and once "
+           "it has expired"},
+          {"GET",
+           "/v1/report/pairs",
+           "Coverage of each ingress-egress pair in one epoch",
+           {epoch,
+            {"max_size", "Group consecutive routers into at most this many rows", "integer"},
+            without_floods},
+           bind_report(serve_pairs),
+           "Two matrices of lower bounds, with one row per ingress router"},
+          {"GET",
+           "/v1/report/routers",
+           "Flow table utilization in one epoch",
+           {epoch},
+           bind_report(serve_routers),
+           "One entry per router"}};
 }
 
 PeriodCoverage ClusterCoverage::get_period_coverage(const EpochRange& range) const {
@@ -205,7 +214,8 @@ PeriodCoverage ClusterCoverage::read_coverage(const EpochRange& range, const Mer
   PeriodCoverage coverage{.min_coverage = totals.get_min_coverage(),
                           .expected_coverage = totals.expected_coverage,
                           .json = format_json(describe_period(context_.deployment, range, period)),
-                          .byte_coverage = totals.byte_coverage};
+                          .byte_coverage = totals.byte_coverage,
+                          .floods = totals.floods};
   if (!period.get_epochs().empty()) coverage.first_reported_epoch = period.get_epochs()[0].epoch;
   if (totals.flow_coverage) coverage.measured_flow_coverage = totals.flow_coverage->coverage;
   coverage.measured_flow_coverage_interval = totals.flow_coverage_interval;

@@ -2,7 +2,9 @@
 
 #include <xxhash.h>
 
+#include <algorithm>
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include "common/base/invariant.h"
@@ -46,6 +48,17 @@ std::span<const uint64_t> AccountTable::get_dense_keys() {
 uint64_t AccountTable::get_dense_digest() {
   update_dense_keys();
   return dense_digest_;
+}
+
+std::vector<AccountId> AccountTable::list_accounts(const AddressRange& addresses) const {
+  std::set<AccountId> accounts = {find_account(addresses.first)};
+  const auto boundaries = registry_.get_boundaries();
+  for (auto boundary = std::ranges::upper_bound(boundaries, addresses.first);
+       boundary != boundaries.end() && *boundary <= addresses.last; ++boundary) {
+    accounts.insert(find_account(*boundary));
+  }
+  accounts.erase(kNoAccount);
+  return {accounts.begin(), accounts.end()};
 }
 
 AccountId AccountTable::find_owner(uint32_t prefix) const {

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "collector/billing/registry.h"
+#include "common/batch/address_range.h"
 
 namespace flowstitch::collector {
 
@@ -29,6 +30,8 @@ class AccountTable {
   AccountId find_account(const NumericAddress& address) const {
     return find_owner(registry_.find_prefix(address));
   }
+  // The owners of any of `addresses`, ascending.
+  std::vector<AccountId> list_accounts(const AddressRange& addresses) const;
   AccountId get_owner(uint32_t resource) const { return resources_[resource].owner; }
   bool has_resources(AccountId account) const { return accounts_[account].resource_count > 0; }
   bool has_accounts(Basis basis) const { return get_digest(basis) != 0; }

@@ -40,10 +40,36 @@ std::string format_short_coverage(const Json& share, uint64_t unmeasured_epoch_c
 constexpr const char* kUnmeasuredEpochsNote =
     "A coverage omits the number of unmeasured epochs that follows it in parentheses.\n";
 
+Json describe_flood_share(const FloodUsage& floods) {
+  return floods.epoch_count == 0 ? Json() : truncate_coverage(floods.retained_share);
+}
+
+// The customers that had an address in a flood prefix.
+class FloodTable {
+ public:
+  void add_customer(const std::string& customer, const FloodUsage& floods) {
+    if (floods.epoch_count == 0) return;
+    rows_.push_back({customer, std::to_string(floods.epoch_count),
+                     format_coverage(floods.retained_share),
+                     format_short_count(floods.refused_byte_count)});
+  }
+
+  std::string format_table() const {
+    if (rows_.size() == 1) return "";
+    return "\nThese bills may be too low, because routers shed floods from or to their "
+           "addresses:\n" +
+           format_text_table("<>>>", rows_);
+  }
+
+ private:
+  std::vector<TextRow> rows_ = {{"customer", "epochs", "retained_flows", "refused_bytes"}};
+};
+
 ApiResponse format_bill_table(const Json& bills) {
   std::vector<TextRow> rows{
       {"customer", "basis", "inbound", "outbound", "unproven", "p95_bps", "sum_bps", "coverage"}};
   size_t incomplete_count = 0;
+  FloodTable floods;
   bool has_unmeasured_epoch = false;
   for (const Json& bill : bills) {
     TextRow& row = rows.emplace_back();
@@ -58,20 +84,26 @@ ApiResponse format_bill_table(const Json& bills) {
         bill.value("partial_byte_coverage", bill.at("byte_coverage")), unmeasured_count));
     has_unmeasured_epoch |= unmeasured_count > 0;
     incomplete_count += bill.at("missing_epoch_count").get<uint64_t>() > 0 ? 1 : 0;
+    if (const auto epoch_count = bill.value<uint32_t>("flood_epoch_count", 0); epoch_count > 0) {
+      floods.add_customer(
+          row[0], {epoch_count, bill.at("flood_retained_share"), bill.at("flood_refused_bytes")});
+    }
   }
   std::string table = format_text_table("<<>>>>>>", rows);
   if (has_unmeasured_epoch) table += kUnmeasuredEpochsNote;
   if (incomplete_count > 0)
     table += fmt::format("{} of {} bills have missing epochs; --format csv shows all columns.\n",
                          incomplete_count, bills.size());
-  return {std::move(table), "text/plain; charset=utf-8"};
+  return {table + floods.format_table(), "text/plain; charset=utf-8"};
 }
 
 ApiResponse format_interval_table(std::span<const Statement> statements) {
   std::vector<TextRow> rows{
       {"customer", "basis", "start", "seconds", "in_bps", "out_bps", "coverage"}};
   bool has_unmeasured_epoch = false;
+  FloodTable floods;
   for (const Statement& statement : statements) {
+    floods.add_customer(statement.account.customer, statement.usage.floods);
     for (const BillingInterval& interval : statement.intervals) {
       const Usage& usage = interval.usage;
       const uint64_t unmeasured_count = usage.epoch_count - usage.byte_coverage.epoch_count;
@@ -85,7 +117,8 @@ ApiResponse format_interval_table(std::span<const Statement> statements) {
                                             unmeasured_count)});
     }
   }
-  return {format_text_table("<<<>>>>", rows) + (has_unmeasured_epoch ? kUnmeasuredEpochsNote : ""),
+  return {format_text_table("<<<>>>>", rows) + (has_unmeasured_epoch ? kUnmeasuredEpochsNote : "") +
+              floods.format_table(),
           "text/plain; charset=utf-8"};
 }
 
@@ -108,7 +141,10 @@ std::vector<std::string> list_bill_columns() {
           "partial_byte_coverage",
           "unproven_bytes",
           "sum_p95_bps",
-          "is_closed"};
+          "is_closed",
+          "flood_epoch_count",
+          "flood_retained_share",
+          "flood_refused_bytes"};
 }
 
 }  // namespace
@@ -136,16 +172,28 @@ std::string encode_bills(std::span<const Statement> statements, bool is_closed) 
     const Usage& usage = statement.usage;
     const uint64_t inbound_bps = statement.inbound_rates.compute_95th_percentile();
     const uint64_t outbound_bps = statement.outbound_rates.compute_95th_percentile();
-    writer.add_row({statement.account.customer, usage.bytes.inbound, usage.bytes.outbound,
-                    inbound_bps, outbound_bps, std::max(inbound_bps, outbound_bps),
-                    statement.inbound_rates.get_rate_count(), truncate_coverage(usage.min_coverage),
-                    truncate_coverage(usage.get_expected_coverage()), usage.missing_epoch_count,
-                    get_basis_name(statement.account.basis), statement.partial_interval_count,
+    writer.add_row({statement.account.customer,
+                    usage.bytes.inbound,
+                    usage.bytes.outbound,
+                    inbound_bps,
+                    outbound_bps,
+                    std::max(inbound_bps, outbound_bps),
+                    statement.inbound_rates.get_rate_count(),
+                    truncate_coverage(usage.min_coverage),
+                    truncate_coverage(usage.get_expected_coverage()),
+                    usage.missing_epoch_count,
+                    get_basis_name(statement.account.basis),
+                    statement.partial_interval_count,
                     truncate_coverage(usage.get_flow_coverage()),
                     truncate_coverage(usage.get_byte_coverage()),
                     usage.epoch_count - usage.byte_coverage.epoch_count,
-                    truncate_coverage(usage.byte_coverage.get_share()), usage.bytes.unproven,
-                    statement.sum_rates.compute_95th_percentile(), is_closed});
+                    truncate_coverage(usage.byte_coverage.get_share()),
+                    usage.bytes.unproven,
+                    statement.sum_rates.compute_95th_percentile(),
+                    is_closed,
+                    usage.floods.epoch_count,
+                    describe_flood_share(usage.floods),
+                    usage.floods.refused_byte_count});
   }
   return writer.take_response().body;
 }
@@ -172,26 +220,52 @@ std::optional<std::string> match_closed_bills(const std::string& bills,
 
 ApiResponse format_intervals(std::span<const Statement> statements, TableFormat format) {
   if (format == TableFormat::kText) return format_interval_table(statements);
-  TableWriter writer(
-      {"customer", "start", "inbound_bytes", "outbound_bytes", "min_coverage", "expected_coverage",
-       "epoch_count", "missing_epoch_count", "basis", "seconds", "is_partial", "inbound_bps",
-       "outbound_bps", "measured_flow_coverage", "byte_coverage", "unmeasured_epoch_count",
-       "partial_byte_coverage", "unproven_bytes"},
-      format);
+  TableWriter writer({"customer",
+                      "start",
+                      "inbound_bytes",
+                      "outbound_bytes",
+                      "min_coverage",
+                      "expected_coverage",
+                      "epoch_count",
+                      "missing_epoch_count",
+                      "basis",
+                      "seconds",
+                      "is_partial",
+                      "inbound_bps",
+                      "outbound_bps",
+                      "measured_flow_coverage",
+                      "byte_coverage",
+                      "unmeasured_epoch_count",
+                      "partial_byte_coverage",
+                      "unproven_bytes",
+                      "flood_epoch_count",
+                      "flood_retained_share",
+                      "flood_refused_bytes"},
+                     format);
   for (const Statement& statement : statements) {
     for (const BillingInterval& interval : statement.intervals) {
       const Usage& usage = interval.usage;
-      writer.add_row({statement.account.customer, format_time(interval.start_us),
-                      usage.bytes.inbound, usage.bytes.outbound,
+      writer.add_row({statement.account.customer,
+                      format_time(interval.start_us),
+                      usage.bytes.inbound,
+                      usage.bytes.outbound,
                       truncate_coverage(usage.min_coverage),
-                      truncate_coverage(usage.get_expected_coverage()), usage.epoch_count,
-                      usage.missing_epoch_count, get_basis_name(statement.account.basis),
-                      convert_to_seconds(interval.recorded_us), interval.is_partial,
-                      interval.compute_inbound_rate(), interval.compute_outbound_rate(),
+                      truncate_coverage(usage.get_expected_coverage()),
+                      usage.epoch_count,
+                      usage.missing_epoch_count,
+                      get_basis_name(statement.account.basis),
+                      convert_to_seconds(interval.recorded_us),
+                      interval.is_partial,
+                      interval.compute_inbound_rate(),
+                      interval.compute_outbound_rate(),
                       truncate_coverage(usage.get_flow_coverage()),
                       truncate_coverage(usage.get_byte_coverage()),
                       usage.epoch_count - usage.byte_coverage.epoch_count,
-                      truncate_coverage(usage.byte_coverage.get_share()), usage.bytes.unproven});
+                      truncate_coverage(usage.byte_coverage.get_share()),
+                      usage.bytes.unproven,
+                      usage.floods.epoch_count,
+                      describe_flood_share(usage.floods),
+                      usage.floods.refused_byte_count});
     }
   }
   return writer.take_response();

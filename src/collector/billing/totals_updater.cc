@@ -180,6 +180,7 @@ PeriodCoverage TotalsUpdater::read_saved_coverage(Epoch epoch) {
   if (saved.has_measured_flow_coverage())
     coverage.measured_flow_coverage = saved.measured_flow_coverage();
   if (saved.has_byte_coverage()) coverage.byte_coverage = saved.byte_coverage();
+  coverage.floods = decode_floods(saved.floods());
   return coverage;
 }
 
@@ -200,6 +201,7 @@ bool TotalsUpdater::add_flows_and_coverage(const AccountTable& table,
   }
   if (coverage.byte_coverage) totals.set_byte_coverage(*coverage.byte_coverage);
   totals.set_awaits_byte_coverage(coverage.awaits_byte_coverage);
+  encode_floods(coverage.floods, *totals.mutable_floods());
   const std::vector<MergedEpochPointer> flows = merge_service_.read_epochs(epoch, epoch);
   if (!flows.empty()) {
     add_prefix_totals(*flows.front(), routers, table, context_.deployment.timing, totals);

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "collector/coverage/flood_totals.h"
+
 namespace flowstitch::collector {
 namespace {
 
@@ -32,7 +34,14 @@ std::optional<double> MeasuredShare::get_share() const {
   return total_count > 0 ? held_count / total_count : 1;
 }
 
+void FloodUsage::add_floods(const FloodUsage& other) {
+  epoch_count += other.epoch_count;
+  retained_share = std::min(retained_share, other.retained_share);
+  refused_byte_count += other.refused_byte_count;
+}
+
 void Usage::add_usage(const Usage& other) {
+  floods.add_floods(other.floods);
   bytes.inbound += other.bytes.inbound;
   bytes.outbound += other.bytes.outbound;
   bytes.unproven += other.bytes.unproven;
@@ -87,6 +96,29 @@ void UsageReader::set_epoch(int64_t start_us,
   }
   flow_coverage_ = make_epoch_share(flow_count, flow_coverage);
   byte_coverage_ = make_epoch_share(byte_count, byte_coverage);
+  find_flooded_accounts(shard_totals);
+}
+
+// Each shard saved the floods of the whole network, some of them before the last manifests.
+void UsageReader::find_flooded_accounts(std::span<const pb::EpochTotals* const> shard_totals) {
+  std::map<FloodPrefix, FloodUsage> floods;
+  for (const pb::EpochTotals* totals : shard_totals) {
+    if (totals == nullptr) continue;
+    for (const FloodTotal& flood : decode_floods(totals->floods())) {
+      FloodUsage& usage = floods[flood.prefix];
+      usage.retained_share = std::min(usage.retained_share, flood.retained_share);
+      usage.refused_byte_count = std::max(usage.refused_byte_count, flood.refused_byte_count);
+    }
+  }
+  flooded_accounts_.clear();
+  for (const auto& [prefix, usage] : floods) {
+    const NumericAddress address = make_numeric_address(prefix.address, prefix.ip_version);
+    for (const AccountId account :
+         table_.list_accounts(make_prefix_range(address, prefix.length))) {
+      flooded_accounts_.try_emplace(account, FloodUsage{.epoch_count = 1})
+          .first->second.add_floods(usage);
+    }
+  }
 }
 
 std::optional<Usage> UsageReader::find_usage(AccountId account) const {
@@ -97,6 +129,8 @@ std::optional<Usage> UsageReader::find_usage(AccountId account) const {
 
 Usage UsageReader::get_prefix_usage(AccountId account) const {
   Usage usage{.epoch_count = 1};
+  if (const auto entry = flooded_accounts_.find(account); entry != flooded_accounts_.end())
+    usage.floods = entry->second;
   bool has_totals = false;
   for (const TotalsReader& reader : shard_readers_) {
     if (const auto bytes = reader.find_prefix_bytes(account)) {

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <deque>
+#include <map>
 #include <optional>
 #include <span>
 
@@ -17,6 +18,15 @@ struct MeasuredShare {
 
   void add_share(const MeasuredShare& other);
   std::optional<double> get_share() const;
+};
+
+// The flood prefixes that have an address of one account.
+struct FloodUsage {
+  uint32_t epoch_count = 0;
+  double retained_share = 1;  // The least of any of them.
+  uint64_t refused_byte_count = 0;
+
+  void add_floods(const FloodUsage& other);
 };
 
 // One account's traffic in some epochs. An epoch without totals has no bytes and coverage 0.
@@ -35,6 +45,7 @@ struct Usage {
   // Of 1 - expected_coverage, over the billed epochs without a measured flow coverage.
   double unmeasured_loss_sum = 0;
   bool is_outage = false;  // Of one epoch: it is missing although it has totals.
+  FloodUsage floods = {};
 
   void add_usage(const Usage& other);
   double get_expected_coverage() const { return coverage_sum / epoch_count; }
@@ -59,6 +70,7 @@ class UsageReader {
   std::optional<Usage> find_usage(AccountId account) const;
 
  private:
+  void find_flooded_accounts(std::span<const pb::EpochTotals* const> shard_totals);
   Usage get_prefix_usage(AccountId account) const;
   Usage get_port_usage(AccountId account) const;
 
@@ -71,6 +83,7 @@ class UsageReader {
   bool has_unbounded_loss_ = false;
   MeasuredShare flow_coverage_;
   MeasuredShare byte_coverage_;
+  std::map<AccountId, FloodUsage> flooded_accounts_;
 };
 
 }  // namespace flowstitch::collector

@@ -102,7 +102,13 @@ EpochFigures::EpochFigures(const pb::CoverageSummary& summary)
       peak_utilization(summary.peak_utilization()),
       min_listed_coverage(summary.min_listed_coverage()),
       unlisted_path_coverage(summary.unlisted_path_coverage()),
-      expected_coverage(summary.expected_coverage()) {
+      expected_coverage(summary.expected_coverage()),
+      floods(decode_floods(summary.floods())),
+      without_floods{min_listed_coverage, unlisted_path_coverage} {
+  if (summary.has_without_floods()) {
+    without_floods = {summary.without_floods().min_listed_coverage(),
+                      summary.without_floods().unlisted_path_coverage()};
+  }
   std::ranges::set_difference(summary.unfinished_routers(), summary.stopped_routers(),
                               std::back_inserter(awaited_routers));
   if (summary.has_flow_coverage()) {
@@ -128,9 +134,15 @@ CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_
   if (epochs.size() == epoch_count) {
     totals.is_complete = std::ranges::all_of(epochs, &EpochFigures::is_complete);
     totals.min_listed_coverage = totals.unlisted_path_coverage = 1;
+    totals.without_floods = {1, 1};
     totals.byte_coverage = compute_byte_coverage(epochs);
   }
+  PeriodFloods floods;
   for (const EpochFigures& epoch : epochs) {
+    floods.add_epoch(epoch.floods);
+    CoverageBounds& others = totals.without_floods;
+    others = {std::min(others.min_listed_coverage, epoch.without_floods.min_listed_coverage),
+              std::min(others.unlisted_path_coverage, epoch.without_floods.unlisted_path_coverage)};
     totals.record_count += epoch.record_count;
     totals.peak_utilization = std::max(totals.peak_utilization, epoch.peak_utilization);
     totals.min_listed_coverage = std::min(totals.min_listed_coverage, epoch.min_listed_coverage);
@@ -138,6 +150,7 @@ CoverageTotals sum_figures(std::span<const EpochFigures> epochs, uint64_t epoch_
         std::min(totals.unlisted_path_coverage, epoch.unlisted_path_coverage);
     totals.expected_coverage += epoch.expected_coverage;
   }
+  totals.floods = floods.rank_floods();
   totals.expected_coverage /= static_cast<double>(epoch_count);
   // Nothing bounds the number of flows in a missing epoch.
   if (totals.missing_epoch_count == 0) totals.flow_coverage = sum_flow_coverage(epochs);

@@ -10,10 +10,16 @@
 #include <vector>
 
 #include "collector/coverage/coverage.pb.h"
+#include "collector/coverage/flood_totals.h"
 #include "collector/measurement/measured_coverage.h"
 #include "common/api/time_range.h"
 
 namespace flowstitch::collector {
+
+struct CoverageBounds {
+  double min_listed_coverage = 0;
+  double unlisted_path_coverage = 0;
+};
 
 // The part of a summary that a period needs, apart from the gaps.
 struct EpochFigures {
@@ -42,6 +48,8 @@ struct EpochFigures {
   std::optional<FlowCoverageEstimate> flow_coverage;
   std::optional<IngressBytes> ingress_bytes;
   std::optional<uint64_t> merged_byte_count;
+  std::vector<FloodTotal> floods;
+  CoverageBounds without_floods;  // Equals the bounds of all flows if there are none.
 };
 
 // The figures of a range of epochs. An epoch without a report has coverage 0.
@@ -58,6 +66,8 @@ struct CoverageTotals {
   std::optional<FlowCoverageEstimate> flow_coverage;  // Empty if an epoch's flows are unbounded.
   std::optional<std::array<double, 2>> flow_coverage_interval;  // From 0 if a link was unobserved.
   std::optional<double> byte_coverage;
+  std::vector<FloodTotal> floods;  // By descending refused flows.
+  CoverageBounds without_floods;
 
   double get_min_coverage() const { return std::min(min_listed_coverage, unlisted_path_coverage); }
 };

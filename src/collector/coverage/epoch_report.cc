@@ -137,14 +137,29 @@ bool describes_snapshot(const pb::CoverageSummary& summary, const EpochSnapshot&
          summary.revision() == compute_report_revision(summary, snapshot);
 }
 
-EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
-                         const EpochHistoryPointer& history, const ExternalEvidence* evidence,
-                         const EpochReport* previous) {
+std::shared_ptr<const ManifestAnalysis> EpochReport::analyze_manifests(
+    const CoverageConfig& config, const EpochSnapshot& snapshot, const ExternalEvidence* evidence,
+    const EpochReport* previous) {
   const bool keeps_analysis =
       previous != nullptr && previous->analysis_->describes_snapshot(snapshot) &&
       (evidence == nullptr || evidence->matches_summary(previous->summary_));
-  analysis_ = keeps_analysis ? previous->analysis_
-                             : std::make_shared<ManifestAnalysis>(config, snapshot, evidence);
+  return keeps_analysis ? previous->analysis_
+                        : std::make_shared<ManifestAnalysis>(config, snapshot, evidence);
+}
+
+EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snapshot,
+                         const EpochHistoryPointer& history, const ExternalEvidence* evidence,
+                         const EpochReport* previous)
+    : EpochReport(analyze_manifests(config, snapshot, evidence, previous), config, snapshot,
+                  history, previous) {
+  if (analysis_->without_floods) add_floods(config, snapshot, history, previous);
+}
+
+EpochReport::EpochReport(std::shared_ptr<const ManifestAnalysis> analysis,
+                         const CoverageConfig& config, const EpochSnapshot& snapshot,
+                         const EpochHistoryPointer& history, const EpochReport* previous)
+    : analysis_(std::move(analysis)) {
+  const bool keeps_analysis = previous != nullptr && previous->analysis_ == analysis_;
   const EpochRecordings& recordings = analysis_->recordings;
   EpochRoutes routes(config.timing, snapshot.epoch, history, list_active_flags(recordings),
                      list_edge_flags(config, snapshot.epoch));
@@ -192,6 +207,19 @@ EpochReport::EpochReport(const CoverageConfig& config, const EpochSnapshot& snap
   CHECK_INVARIANT(min_coverage == 1 || (min_coverage >= 0 && summary_.gaps_size() > 0),
                   "epoch {} has min_coverage {} and {} gaps", snapshot.epoch, min_coverage,
                   summary_.gaps_size());
+}
+
+void EpochReport::add_floods(const CoverageConfig& config, const EpochSnapshot& snapshot,
+                             const EpochHistoryPointer& history, const EpochReport* previous) {
+  without_floods_.reset(
+      new EpochReport(analysis_->without_floods, config, snapshot, history,
+                      previous == nullptr ? nullptr : previous->without_floods_.get()));
+  encode_floods(analysis_->floods, *summary_.mutable_floods());
+  const pb::CoverageSummary& others = without_floods_->summary_;
+  pb::BoundsWithoutFloods& bounds = *summary_.mutable_without_floods();
+  bounds.set_min_listed_coverage(others.min_listed_coverage());
+  bounds.set_unlisted_path_coverage(others.unlisted_path_coverage());
+  bounds.set_full_path_count(others.full_path_count());
 }
 
 std::shared_ptr<const PairMatrix> EpochReport::get_pair_bounds(size_t group_size) const {

@@ -36,6 +36,10 @@ class EpochReport {
 
   // It has no merged_byte_count, which SummaryService adds.
   const pb::CoverageSummary& get_summary() const { return summary_; }
+  // The report of the flows outside the summary's floods. Null if it has none.
+  const std::shared_ptr<const EpochReport>& get_report_without_floods() const {
+    return without_floods_;
+  }
   const ManifestAnalysis& get_analysis() const { return *analysis_; }
   const EpochRecordings& get_recordings() const { return analysis_->recordings; }
   const ListedPaths& get_paths() const { return *paths_; }
@@ -47,11 +51,23 @@ class EpochReport {
   std::shared_ptr<const PairMatrix> get_pair_bounds(size_t group_size = 1) const;
 
  private:
+  EpochReport(std::shared_ptr<const ManifestAnalysis> analysis, const CoverageConfig& config,
+              const EpochSnapshot& snapshot, const EpochHistoryPointer& history,
+              const EpochReport* previous);
+
+  // That of `previous`, if it is still current.
+  static std::shared_ptr<const ManifestAnalysis> analyze_manifests(const CoverageConfig& config,
+                                                                   const EpochSnapshot& snapshot,
+                                                                   const ExternalEvidence* evidence,
+                                                                   const EpochReport* previous);
+  void add_floods(const CoverageConfig& config, const EpochSnapshot& snapshot,
+                  const EpochHistoryPointer& history, const EpochReport* previous);
   void add_measurements(const EpochHistory& history);
 
   std::shared_ptr<const ManifestAnalysis> analysis_;
   std::shared_ptr<const ListedPaths> paths_;  // Refers to analysis_.
   pb::CoverageSummary summary_;
+  std::shared_ptr<const EpochReport> without_floods_;
   mutable std::mutex pair_bounds_mutex_;
   mutable size_t pair_group_size_ = 0;
   mutable std::shared_ptr<const PairMatrix> pair_bounds_;

@@ -55,7 +55,7 @@ PairWeights weigh_pairs(const CoverageConfig& config, Epoch epoch, const AuditSa
 ManifestAnalysis::ManifestAnalysis(const CoverageConfig& config, const EpochSnapshot& snapshot,
                                    const ExternalEvidence* evidence)
     : timing(config.timing), epoch(snapshot.epoch), thread_count(config.thread_count) {
-  const std::vector<DecodedManifest> manifests =
+  std::vector<DecodedManifest> manifests =
       decode_manifests(snapshot, config.router_count, thread_count);
   recordings = read_recordings(config, snapshot, manifests, evidence);
   input_ids = list_input_ids(snapshot);
@@ -66,6 +66,13 @@ ManifestAnalysis::ManifestAnalysis(const CoverageConfig& config, const EpochSnap
   pair_weights = weigh_pairs(config, epoch, sample, counters);
   add_flow_coverage(sample, evidence);
   network_bound = compute_network_bound(get_walk_inputs());
+  floods = sum_manifest_floods(manifests);
+  if (floods.empty()) return;
+  remove_manifest_floods(floods, manifests);
+  const auto others = std::make_shared<ManifestAnalysis>(*this);
+  others->recordings = read_recordings(config, snapshot, manifests, evidence);
+  others->network_bound = compute_network_bound(others->get_walk_inputs());
+  without_floods = others;
 }
 
 bool ManifestAnalysis::describes_snapshot(const EpochSnapshot& snapshot) const {

@@ -1,9 +1,11 @@
 // The part of a report that does not depend on the routing history.
 #pragma once
 
+#include <memory>
 #include <optional>
 #include <vector>
 
+#include "collector/coverage/flood_totals.h"
 #include "collector/coverage/listed_paths.h"
 #include "collector/coverage/walk_bounds.h"
 
@@ -36,6 +38,9 @@ struct ManifestAnalysis {
   // As in CoverageSummary.
   std::vector<uint32_t> silent_routers;
   std::vector<uint32_t> local_flow_counts;
+  std::vector<FloodTotal> floods;
+  // Has the recordings and the bound of the flows outside `floods`. Null if there are none.
+  std::shared_ptr<const ManifestAnalysis> without_floods;
 
  private:
   void add_flow_coverage(const AuditSample& sample, const ExternalEvidence* evidence);

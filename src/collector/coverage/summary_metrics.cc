@@ -30,6 +30,14 @@ void add_summary_metrics(const Timing& timing, const pb::CoverageSummary& summar
        {"routing_history_incomplete",
         "1 if the topology feed missed part of the latest reported epoch",
         summary.incomplete_history_reason().empty() ? 0.0 : 1.0}});
+  const pb::BoundsWithoutFloods& others = summary.without_floods();
+  metrics.insert(metrics.end(),
+                 {{"coverage_flood_prefixes", "Flood prefixes in the latest report",
+                   static_cast<double>(summary.floods_size())},
+                  {"coverage_min_listed_without_floods_ratio",
+                   "Lower bound on the coverage of the listed paths, outside the flood prefixes",
+                   summary.has_without_floods() ? others.min_listed_coverage()
+                                                : summary.min_listed_coverage()}});
   if (summary.has_flow_coverage()) {
     const pb::FlowCoverage& flows = summary.flow_coverage();
     metrics.insert(

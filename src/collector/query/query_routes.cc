@@ -4,10 +4,13 @@
 
 #include <algorithm>
 #include <memory>
+#include <nlohmann/json.hpp>
 
+#include "collector/api/flood_json.h"
 #include "collector/api/shard_retention.h"
 #include "collector/query/aggregator.h"
 #include "collector/query/epoch_route.h"
+#include "collector/query/flood_statement.h"
 #include "collector/query/hunt_routes.h"
 #include "collector/query/ingress_resolver.h"
 #include "collector/query/ingress_shares.h"
@@ -71,13 +74,20 @@ std::map<std::string, std::string> make_result_headers(const PeriodCoverage& cov
   };
   add_header("Flowstitch-Measured-Flow-Coverage", coverage.measured_flow_coverage);
   add_header("Flowstitch-Byte-Coverage", coverage.byte_coverage);
+  if (!coverage.floods.empty()) {
+    headers["Flowstitch-Flood-Share"] = fmt::to_string(
+        std::ranges::min(coverage.floods, {}, &FloodTotal::retained_share).retained_share);
+  }
   add_header("Flowstitch-Row-Count", row_count);
   return headers;
 }
 
 std::string format_result_summary(const PeriodCoverage& coverage,
                                   std::optional<uint64_t> row_count) {
-  return fmt::format(R"({{"coverage":{}{}}})", coverage.json,
+  const std::string floods =
+      coverage.floods.empty() ? ""
+                              : R"(,"matching_floods":)" + describe_floods(coverage.floods).dump();
+  return fmt::format(R"({{"coverage":{}{}{}}})", coverage.json, floods,
                      row_count ? fmt::format(R"(,"row_count":{})", *row_count) : "");
 }
 
@@ -146,8 +156,9 @@ struct QueryEndpoint {
     const auto scanner = std::make_shared<const ClusterScanner>(
         context, merge_service, limits, request, std::move(query), remote_shards);
     const SnapshotScope scope(scanner->get_snapshot());
-    const PeriodCoverage coverage =
-        coverage_provider.get_available_coverage(scanner->get_query().source.range);
+    const RowSource& source = scanner->get_query().source;
+    PeriodCoverage coverage = coverage_provider.get_available_coverage(source.range);
+    coverage.floods = select_matching_floods(std::move(coverage.floods), source.filter);
     const auto result = std::make_shared<const ComputedResult>(compute_result(*scanner));
     if (!is_streamed(scanner->get_query())) check_coverage_current(coverage, scanner->get_query());
     return {

@@ -6,10 +6,14 @@
 namespace flowstitch::router {
 namespace {
 
-// Of one prefix. Where 3 are expected, chance gives this many once in 10^14 windows.
-constexpr size_t kMinSampledFlowCount = 24;
+// A candidate needs half of the evidence of a result. A prefix that only just has enough can then
+// not win against a better description of the same flows that only just has too little.
+constexpr size_t kMinSampledFlowCount = 20;
+constexpr double kCandidateShare = 0.5;
+// A prefix that is shorter than a /24 or a /48 needs twice as many sampled flows.
+constexpr size_t kMinResultFlowCount = 40;
 // The flows of a prefix are spread over it if each quarter has at least this part of them.
-constexpr size_t kMinQuarterDivisor = 12;
+constexpr size_t kMinQuarterDivisor = 16;
 // How many times the rise of their contexts' other flows the rise of flood prefixes is at least.
 constexpr double kMinDominance = 2;
 
@@ -45,7 +49,9 @@ std::span<const FloodPrefix> PrefixSearch::find_prefixes(const Window& window,
   for (const bool is_source : {false, true}) {
     for (const uint8_t ip_version : {4, 6}) search_addresses(is_source, ip_version);
   }
-  if (candidates_.empty() || !dominates_contexts(choose_candidates())) return {};
+  if (std::ranges::none_of(candidates_, &Candidate::has_evidence) ||
+      !dominates_contexts(choose_candidates()))
+    return {};
   return prefixes_;
 }
 
@@ -92,13 +98,15 @@ bool PrefixSearch::try_add_candidate(std::span<const Address> addresses,
                                      const FloodPrefix& prefix) {
   double rate = 0;
   for (const Address& address : addresses) rate += address.weight / window_.duration;
-  if (rate < window_.min_rate) return false;
+  if (rate < kCandidateShare * window_.min_rate) return false;
   const double usual_rate = history_->estimate_prefix_rate(prefix);
-  if (rate - usual_rate < window_.min_rate ||
-      rate < kMinFloodFactor * (usual_rate + history_->get_resolution())) {
-    return false;
-  }
-  candidates_.push_back({prefix, usual_rate});
+  const double min_rate = std::max(usual_rate + window_.min_rate,
+                                   kMinFloodFactor * (usual_rate + history_->get_resolution()));
+  if (rate < kCandidateShare * min_rate) return false;
+  const bool is_wide = prefix.length < (prefix.ip_version == 4 ? 24 : 48);
+  candidates_.push_back(
+      {prefix, usual_rate,
+       rate >= min_rate && addresses.size() >= kMinResultFlowCount * (is_wide ? 2 : 1)});
   return true;
 }
 
@@ -121,7 +129,7 @@ double PrefixSearch::choose_candidates() {
     for (size_t index = 0; index < window_.flows.size(); ++index) {
       if (is_gained(index)) is_covered_[index] = true;
     }
-    prefixes_.push_back(candidate.prefix);
+    if (candidate.has_evidence) prefixes_.push_back(candidate.prefix);
     usual_rate += candidate.usual_rate;
   }
   return usual_rate;

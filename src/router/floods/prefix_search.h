@@ -34,13 +34,14 @@ class PrefixSearch {
   struct Candidate {
     FloodPrefix prefix;
     double usual_rate;
+    bool has_evidence;  // Enough for a result.
   };
 
   void search_addresses(bool is_source, uint8_t ip_version);
   // `addresses` are ascending.
   void search_range(std::span<const Address> addresses, bool is_source);
   bool try_add_candidate(std::span<const Address> addresses, const FloodPrefix& prefix);
-  // Fills `prefixes_` and `is_covered_`, and returns the usual rate of those prefixes.
+  // Fills `prefixes_` and `is_covered_`, and returns the usual rate of the chosen candidates.
   double choose_candidates();
   bool dominates_contexts(double usual_rate);
 

@@ -1,12 +1,18 @@
 #include "router/sampling/shedder.h"
 
 namespace flowstitch::router {
+namespace {
+
+constexpr size_t kFloodSketchRegisterCount = size_t{1} << 15;
+
+}  // namespace
 
 Shedder::Shedder(uint32_t record_budget, double large_flow_share, size_t sketch_register_count)
     : reserve_(record_budget, large_flow_share),
       floods_(record_budget, large_flow_share),
       candidates_(record_budget),
-      refused_flows_(sketch_register_count) {}
+      refused_flows_(sketch_register_count),
+      refused_flood_flows_(kFloodSketchRegisterCount) {}
 
 SlotIndex Shedder::admit_flow(FlowTable& table, const ParsedPacket& packet, ContextIndex context,
                               FlowHash hash, uint32_t version) {
@@ -119,6 +125,7 @@ void Shedder::start_epoch(FlowTable& table) {
   candidates_.restart_below(threshold_);
   reserve_.clear();
   refused_flows_.clear();
+  refused_flood_flows_.clear();
   floods_.start_epoch(table, threshold_, make_evictor(table));
   if (threshold_ == kHashSpaceSize) return;
   reserve_.measure_flows(table);

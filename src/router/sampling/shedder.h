@@ -69,7 +69,7 @@ class Shedder {
   }
 
   [[gnu::always_inline]] void prefetch_refusal(FlowHash hash) const {
-    if (is_shed(hash) || floods_.is_shedding()) refused_flows_.prefetch_register(hash.mix_bits(0));
+    if (is_shed(hash)) refused_flows_.prefetch_register(hash.mix_bits(0));
   }
   void count_refused_packet(const ParsedPacket& packet, FlowHash hash) {
     count_refusal(floods_.find_flood(packet.key), hash, 1, packet.ip_length);
@@ -95,7 +95,8 @@ class Shedder {
   }
   void count_refusal(FloodStatus* flood, FlowHash hash, uint64_t packet_count,
                      uint64_t byte_count) {
-    const Refusals added{refused_flows_.add_item(hash.mix_bits(0)), packet_count, byte_count};
+    DistinctSketch& flows = flood == nullptr ? refused_flows_ : refused_flood_flows_;
+    const Refusals added{flows.add_item(hash.mix_bits(0)), packet_count, byte_count};
     refusals_ += added;
     if (flood != nullptr) flood->refusals += added;
   }
@@ -120,6 +121,7 @@ class Shedder {
   EvictionQueue candidates_;
   Refusals refusals_;
   DistinctSketch refused_flows_;
+  DistinctSketch refused_flood_flows_;  // In one sketch, a flood would hide the other refusals.
 };
 
 }  // namespace flowstitch::router

@@ -7,6 +7,7 @@
 #include "collector/api/coverage_routes.h"
 #include "collector/api/shard_retention.h"
 #include "common/api/openapi.h"
+#include "common/protocol/manifest.h"
 #include "tests/collector/coverage/line_network.h"
 
 namespace flowstitch::collector {
@@ -52,6 +53,38 @@ TEST_F(RoutesTest, ListsOnePathPerLineOnlyOnRequest) {
 ]})"));
   EXPECT_EQ(call_route("/v1/report", {{"epoch", std::to_string(kEpoch + 1)}}).status,
             kHttpNotFound);
+}
+
+TEST_F(RoutesTest, GivesTheBoundsWithAndWithoutTheFloodPrefixesThatItNames) {
+  upgrade_manifest(transit_manifest);
+  const auto add_flood = [&](uint8_t network, double retained_share, uint64_t refused_count) {
+    pb::FloodPrefix& flood = *transit_manifest.add_flood_prefixes();
+    encode_flood_prefix({{10, network}, 16, 4, true}, flood);
+    flood.set_retained_share(retained_share);
+    flood.set_refused_flow_count(refused_count);
+  };
+  const auto describe_report = [&] {
+    const EpochSnapshot snapshot = inputs.make_snapshot();
+    const EpochReport report({kTiming, 3}, snapshot, history_builder.build_history(snapshot));
+    return Json(describe_summary(deployment_, report.get_summary()));
+  };
+  EXPECT_EQ(describe_report()["without_floods"]["min_coverage"], 0.75);
+  add_flood(0, 0.125, 5);
+  transit_manifest.set_retained_share(0.125);
+  Json report = describe_report();
+  EXPECT_EQ(report["min_listed_coverage"], 0.5625);
+  EXPECT_EQ(report["without_floods"]["min_listed_coverage"], 0.75);
+  EXPECT_EQ(report["flood_prefixes"], Json::parse(R"([{"prefix": "10.0.0.0/16", "side": "src",
+      "retained_share": 0.125, "refused_flow_count": 5, "refused_packet_count": 0,
+      "refused_byte_count": 0, "router_count": 1, "epoch_count": 1}])"));
+
+  // The prefix with the fewest refusals is not named, so both bounds hold for its flows.
+  for (uint8_t network = 1; network < kMaxReportedFloodCount; ++network)
+    add_flood(network, 0.125, 5);
+  add_flood(255, 0.25, 1);
+  report = describe_report();
+  EXPECT_EQ(report["flood_prefix_count"], kMaxReportedFloodCount);
+  EXPECT_EQ(report["without_floods"]["min_listed_coverage"], 0.625);
 }
 
 TEST_F(RoutesTest, FinalityAndMergedBytesChangeTheRevision) {

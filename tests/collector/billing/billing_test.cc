@@ -19,7 +19,7 @@ TEST_F(BillingTest, AttributesBytesByLongestPrefixOverAllShards) {
   EXPECT_EQ(read_statements(),
             "=narrow,0,3000,0,400,400,1,0.5,0.75,0\nwide,3000,600,400,80,400,1,0.5,0.75,0\n");
   EXPECT_EQ(read_rows("/v1/billing", {{"customer", "=narrow"}}),
-            "'=narrow,0,3000,0,400,400,1,0.5,0.75,0,prefix,1,,,1,,0,400,false\n");
+            "'=narrow,0,3000,0,400,400,1,0.5,0.75,0,prefix,1,,,1,,0,400,false,0,,0\n");
 }
 
 TEST_F(BillingTest, FollowsEffectiveDatesAndMarksEpochsWithoutTotals) {

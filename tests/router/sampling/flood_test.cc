@@ -20,9 +20,10 @@ TrafficSource make_flood(const FloodPrefix& prefix, double budgets, double begin
 // A sampler that owns all hashes, with its traffic.
 class FloodedRouter {
  public:
-  explicit FloodedRouter(std::vector<TrafficSource> sources, bool owns_ranges = true)
+  explicit FloodedRouter(std::vector<TrafficSource> sources, bool owns_ranges = true,
+                         uint64_t seed = 1)
       : source_count_(sources.size()),
-        traffic_(std::move(sources)),
+        traffic_(std::move(sources), seed),
         sampler_({.record_budget = kFloodTestBudget}, kTestHashKey) {
     if (owns_ranges)
       sampler_.set_claims({{1, {{kTestHops, get_all_hashes()}, {kOtherHops, get_all_hashes()}}}});
@@ -123,6 +124,17 @@ TEST(FloodTest, FindsExactlyTheFloodsPrefixAndKeepsAllOtherFlows) {
     EXPECT_GT(router.get_sampler().get_record_count(), 0.99 * kFloodTestBudget);
     EXPECT_EQ(router.get_floods()[0].refusals.byte_count,
               router.get_sampler().get_refusals().byte_count);
+  }
+}
+
+TEST(FloodTest, PrefersOneAddressToTheWidePrefixOfItsSpoofedSources) {
+  const FloodPrefix victim = parse_flood_prefix("2001:db8:1:2::", 64);
+  for (uint64_t seed = 0; seed < 60; ++seed) {
+    TrafficSource flood = make_flood(victim, 0.3 + 0.01 * static_cast<double>(seed), 0.5);
+    flood.other_prefix = parse_flood_prefix("2001:db8::", 32);
+    FloodedRouter router({make_usual_source(0.1), flood}, true, seed);
+    router.run_epochs(1);
+    EXPECT_EQ(router.list_prefixes(), std::vector{victim}) << seed;
   }
 }
 

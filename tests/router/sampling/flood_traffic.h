@@ -25,6 +25,7 @@ struct TrafficSource {
   uint32_t hops = kTestHops;
   uint32_t packet_count = 1;
   uint32_t ip_length = 60;
+  std::optional<FloodPrefix> other_prefix;  // Restricts those other addresses.
 };
 
 class TrafficMix {
@@ -76,7 +77,8 @@ class TrafficMix {
   Flow add_flow(const TrafficSource& source, TestTraffic& traffic) {
     const FloodPrefix prefix = source.prefix.value_or(
         FloodPrefix{.ip_version = random_() % 5 == 0 ? uint8_t{6} : uint8_t{4}});
-    const FloodPrefix any_address{.ip_version = prefix.ip_version};
+    const FloodPrefix any_address =
+        source.other_prefix.value_or(FloodPrefix{.ip_version = prefix.ip_version});
     Flow flow{{draw_address(prefix.is_source ? prefix : any_address),
                draw_address(prefix.is_source ? any_address : prefix),
                static_cast<uint16_t>(random_()), 443, IPPROTO_TCP, prefix.ip_version},
