@@ -5,6 +5,13 @@
 #include "collector/coverage/summary_metrics.h"
 
 namespace flowstitch::collector {
+namespace {
+
+constexpr int64_t kSettlementPollIntervalUs = 20 * kMillisecondUs;
+// A pause of this length starts a report although the epoch is not settled or not the latest.
+constexpr int64_t kReportDebounceUs = 50 * kMillisecondUs;
+
+}  // namespace
 
 std::vector<Step> CoverageSteps::make_steps() {
   const int64_t epoch_us = reports_.get_timing().epoch_us;
@@ -19,7 +26,8 @@ std::vector<Step> CoverageSteps::make_steps() {
   };
   return {{.name = "report",
            .worker = Worker::kReport,
-           .debounce_us = std::min(epoch_us / 8, 100 * kMillisecondUs),
+           .debounce_us = kSettlementPollIntervalUs,
+           .runs_during_arrivals = true,
            .startup_count = 1,
            .run_task = std::bind_front(&CoverageSteps::refresh_recent_reports, this)},
           summaries_.make_requested_report_step(),
@@ -51,6 +59,11 @@ void CoverageSteps::collect_metrics(Metrics& metrics) const {
 StepResult CoverageSteps::refresh_recent_reports(const StepTask& task) {
   const Epoch first_awaited = summaries_.get_first_awaited_epoch();
   if (task.first < first_awaited) return StepResult::kDone;
+  if (task.age_us < reports_.get_timing().epoch_us && reports_.is_locally_settled(task.first)) {
+    summaries_.request_byte_count(task.first);
+  } else if (task.unchanged_us < kReportDebounceUs) {
+    return StepResult::kRetry;
+  }
   const CoveragePeriod period = periods_.read_period({first_awaited, UINT64_MAX}, {});
   update_metrics(period.get_epochs());
   const auto epochs = period.find_epochs({task.first, task.last});

@@ -111,7 +111,10 @@ class RecordingsReader {
       recordings_.incomplete_shards = evidence->list_incomplete_shards(snapshot_.epoch);
     }
     run_tasks(config_.router_count, {config_.thread_count},
-              [&](size_t index, size_t /*thread_index*/) { add_router(index); });
+              [&](size_t index, size_t /*thread_index*/) {
+                config_.check_cancellation();
+                add_router(index);
+              });
     for (const auto& gaps : router_gaps_) {
       for (const auto& [reason, gap] : gaps) {
         RouterRecording& router = recordings_.routers[gap.router()];

@@ -67,6 +67,8 @@ struct CoverageConfig {
   PathLimits path_limits;
   // The edge routers are those of the HistoryBuilder for which this is true.
   std::function<bool(RouterId, Epoch)> is_edge_router = [](RouterId, Epoch) { return true; };
+  // Called on several threads during a report, which ends if it throws.
+  std::function<void()> check_cancellation = [] {};
 
   // See delivery.h.
   bool is_epoch_settled(const EpochSnapshot& snapshot) const;

@@ -276,6 +276,7 @@ ListedPaths::ListedPaths(const CoverageConfig& config, Epoch epoch,
   run_tasks(parts.size(), {thread_count_}, [&](size_t part, size_t thread_index) {
     PathTotals totals = totals_;
     for (size_t index = part; index < egresses.size(); index += parts.size()) {
+      config.check_cancellation();
       const RouterId egress = egresses[index];
       pair_coverages_[egress] =
           evaluators[thread_index].evaluate_egress(egress, weights[egress], totals);

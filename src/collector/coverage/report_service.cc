@@ -4,7 +4,7 @@
 #include <thread>
 #include <utility>
 
-#include "collector/history/earlier_history.h"
+#include "common/base/error.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -13,7 +13,8 @@ namespace {
 // objects keep arriving. The arrival of the last manifest ends the wait.
 constexpr int64_t kIdleTimePerComputeTime = 2;
 constexpr int64_t kMaxIdleUs = kSecondUs;
-constexpr int64_t kInputPollIntervalUs = 50 * kMillisecondUs;
+constexpr int64_t kInputPollIntervalUs = 10 * kMillisecondUs;
+constexpr int64_t kMinInputWaitUs = 50 * kMillisecondUs;
 constexpr int64_t kQuietIntervalsPerEpoch = 300;
 constexpr int64_t kMaxQuietIntervalUs = 200 * kMillisecondUs;
 constexpr int64_t kMaxWaitInQuietIntervals = 15;
@@ -28,6 +29,12 @@ int64_t get_manifest_timeout_us(const Timing& timing) { return timing.get_guard_
 int64_t get_history_timeout_us(const Timing& timing) {
   return timing.get_guard_us() + kSecondUs / 4;
 }
+
+// Ends the computation of a report that lacks manifests, once they have all arrived.
+class SupersededReportError : public Error {
+ public:
+  SupersededReportError() : Error("the report's epoch has been settled meanwhile") {}
+};
 
 // Without the batches that no manifest names, which do not affect a report.
 std::vector<ObjectId> list_report_inputs(const EpochReport& report, const EpochSnapshot& snapshot) {
@@ -64,7 +71,7 @@ bool ReportService::has_current_rules(const pb::CoverageSummary& summary) const 
 bool ReportService::is_current(const pb::CoverageSummary& summary,
                                const EpochSnapshotPointer& snapshot) {
   return has_current_rules(summary) &&
-         describes_snapshot(summary, *add_earlier_history(store_, snapshot));
+         describes_snapshot(summary, *earlier_histories_.add_history(snapshot));
 }
 
 std::optional<pb::CoverageSummary> ReportService::find_earlier_summary(
@@ -124,25 +131,44 @@ EpochSnapshotPointer ReportService::read_epoch(Epoch epoch) {
   return snapshots.empty() ? std::make_shared<EpochSnapshot>(EpochSnapshot{epoch}) : snapshots[0];
 }
 
+// A quorum read takes a round trip, and during an upload copies objects that are about to arrive.
+// So the wait watches this replica's objects.
 EpochSnapshotPointer ReportService::wait_for_inputs(EpochSnapshotPointer snapshot,
                                                     int64_t idle_us) {
   const Timing& timing = config_.timing;
   const int64_t quiet_us =
-      snapshot->epoch + 1 == timing.get_epoch(get_time_us_()) && !SnapshotScope::get_snapshot()
+      is_arriving(snapshot->epoch)
           ? std::min(timing.epoch_us / kQuietIntervalsPerEpoch, kMaxQuietIntervalUs)
           : 0;
-  const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
   int64_t wait_us = std::max(idle_us, quiet_us);
-  for (int64_t elapsed_us = 0; elapsed_us + kInputPollIntervalUs <= wait_us;) {
-    if (config_.is_epoch_settled(*snapshot)) break;
+  if (wait_us < kMinInputWaitUs || config_.is_epoch_settled(*snapshot)) return snapshot;
+  const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
+  uint64_t digest = snapshot->digest;
+  for (int64_t elapsed_us = 0; elapsed_us < wait_us;) {
+    const uint64_t previous_digest = digest;
+    if (has_become_settled(snapshot->epoch, digest)) break;
+    if (digest != previous_digest) {
+      wait_us =
+          std::max(wait_us, std::min(elapsed_us + quiet_us, kMaxWaitInQuietIntervals * quiet_us));
+    }
     std::this_thread::sleep_for(std::chrono::microseconds(kInputPollIntervalUs));
-    const EpochSnapshotPointer previous = std::exchange(snapshot, read_epoch(snapshot->epoch));
     elapsed_us = read_clock_us(CLOCK_MONOTONIC) - start_us;
-    if (snapshot->digest == previous->digest) continue;
-    wait_us =
-        std::max(wait_us, std::min(elapsed_us + quiet_us, kMaxWaitInQuietIntervals * quiet_us));
   }
-  return snapshot;
+  return digest == snapshot->digest ? snapshot : read_epoch(snapshot->epoch);
+}
+
+bool ReportService::is_arriving(Epoch epoch) const {
+  return epoch + 1 == get_open_epoch() && !SnapshotScope::get_snapshot();
+}
+
+bool ReportService::has_become_settled(Epoch epoch, uint64_t& digest) const {
+  const std::vector<EpochDigest> local = store_.list_local_epochs(epoch, epoch);
+  return !local.empty() && std::exchange(digest, local[0].digest) != local[0].digest &&
+         is_locally_settled(epoch);
+}
+
+bool ReportService::is_locally_settled(Epoch epoch) const {
+  return config_.is_epoch_settled(*store_.read_local(epoch));
 }
 
 int64_t ReportService::find_publication_time_us(const EpochSnapshot& snapshot) const {
@@ -164,7 +190,7 @@ EpochReportPointer ReportService::publish_report(EpochSnapshotPointer snapshot) 
     // Either a concurrent request read the store later and reached this point first, or objects
     // have been lost. Another read tells which.
     if (!snapshot->objects.empty() && snapshot->objects.size() < cached->object_count) {
-      if (SnapshotScope::get_snapshot()) return compute_report(snapshot, cached->report);
+      if (SnapshotScope::get_snapshot()) return compute_report(config_, snapshot, cached->report);
       snapshot = read_epoch(snapshot->epoch);
       if (is_current(cached->report->get_summary(), snapshot)) return cached->report;
     }
@@ -172,20 +198,50 @@ EpochReportPointer ReportService::publish_report(EpochSnapshotPointer snapshot) 
   snapshot =
       wait_for_inputs(snapshot, std::min(cached->next_revision_us - get_time_us_(), kMaxIdleUs));
   const int64_t start_us = get_time_us_();
-  cached->report = compute_report(snapshot, std::move(cached->report));
+  // The earlier report stays if the new one may be cancelled, and otherwise frees its memory first.
+  if (is_arriving(snapshot->epoch) && !config_.is_epoch_settled(*snapshot)) {
+    try {
+      cached->report = compute_report(add_cancellation(*snapshot), snapshot, cached->report);
+    } catch (const SupersededReportError&) {
+      snapshot = read_epoch(snapshot->epoch);
+      cached->report = compute_report(config_, snapshot, std::move(cached->report));
+    }
+  } else {
+    cached->report = compute_report(config_, snapshot, std::move(cached->report));
+  }
   cached->object_count = snapshot->objects.size();
   const int64_t compute_us = std::max<int64_t>(get_time_us_() - start_us, 0);
   cached->next_revision_us = start_us + (1 + kIdleTimePerComputeTime) * compute_us;
   return cached->report;
 }
 
-EpochReportPointer ReportService::compute_report(const EpochSnapshotPointer& snapshot,
+CoverageConfig ReportService::add_cancellation(const EpochSnapshot& snapshot) const {
+  struct PollState {
+    std::mutex mutex;
+    uint64_t digest = 0;
+    int64_t next_poll_us = 0;
+  };
+  const auto state = std::make_shared<PollState>();
+  state->digest = snapshot.digest;
+  CoverageConfig config = config_;
+  config.check_cancellation = [this, state, epoch = snapshot.epoch] {
+    const std::unique_lock lock(state->mutex, std::try_to_lock);
+    const int64_t now_us = read_clock_us(CLOCK_MONOTONIC);
+    if (!lock || now_us < state->next_poll_us) return;
+    state->next_poll_us = now_us + kInputPollIntervalUs;
+    if (has_become_settled(epoch, state->digest)) throw SupersededReportError();
+  };
+  return config;
+}
+
+EpochReportPointer ReportService::compute_report(const CoverageConfig& config,
+                                                 const EpochSnapshotPointer& snapshot,
                                                  EpochReportPointer previous) {
   if (previous && !previous->has_reusable_parts(*snapshot)) previous.reset();  // Frees its memory.
-  const EpochSnapshotPointer inputs = add_earlier_history(store_, snapshot);
+  const EpochSnapshotPointer inputs = earlier_histories_.add_history(snapshot);
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
   auto report = std::make_shared<EpochReport>(
-      config_, *inputs, history_builder_.build_history(*inputs), &evidence_, previous.get());
+      config, *inputs, history_builder_.build_history(*inputs), &evidence_, previous.get());
   if (handle_report_) {
     handle_report_(snapshot->epoch,
                    std::ranges::count(report->get_summary().gaps(), pb::Gap::NO_MANIFEST,

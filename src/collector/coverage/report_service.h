@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "collector/coverage/epoch_report.h"
+#include "collector/history/earlier_history.h"
 #include "collector/history/history_builder.h"
 #include "common/base/metrics.h"
 
@@ -41,6 +42,8 @@ class ReportService {
 
   // A quorum read, which gives an empty snapshot for an epoch without objects.
   EpochSnapshotPointer read_epoch(Epoch epoch);
+  // Whether this replica has all manifests of `epoch`. Makes no quorum read.
+  bool is_locally_settled(Epoch epoch) const;
   // Whether `summary` was computed by this release, for this deployment's configuration, with the
   // present external evidence.
   bool has_current_rules(const pb::CoverageSummary& summary) const;
@@ -71,7 +74,14 @@ class ReportService {
 
   int64_t find_publication_time_us(const EpochSnapshot& snapshot) const;
   EpochSnapshotPointer wait_for_inputs(EpochSnapshotPointer snapshot, int64_t idle_us);
-  EpochReportPointer compute_report(const EpochSnapshotPointer& snapshot,
+  // Whether a report of `epoch` may wait for further uploads.
+  bool is_arriving(Epoch epoch) const;
+  // Updates `digest` to that of this replica's objects. True if it differed and they are settled.
+  bool has_become_settled(Epoch epoch, uint64_t& digest) const;
+  // A configuration whose report ends with an exception once the epoch is settled.
+  CoverageConfig add_cancellation(const EpochSnapshot& snapshot) const;
+  EpochReportPointer compute_report(const CoverageConfig& config,
+                                    const EpochSnapshotPointer& snapshot,
                                     EpochReportPointer previous);
   std::shared_ptr<CachedReport> get_cached_report(Epoch epoch);
 
@@ -80,6 +90,7 @@ class ReportService {
   HistoryBuilder& history_builder_;
   const std::function<int64_t()> get_time_us_;
   ReportHandler handle_report_;
+  EarlierHistoryCache earlier_histories_{store_};
   ExternalEvidence evidence_{config_.timing, store_, config_.is_router_active};
 
   mutable std::mutex mutex_;

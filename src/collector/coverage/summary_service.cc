@@ -103,14 +103,25 @@ CoverageSummaryPointer SummaryService::update_merged_bytes(const CoverageSummary
   return updated;
 }
 
-// The digest is read before the flows, so a change during the count outdates its result.
+void SummaryService::request_byte_count(Epoch epoch) {
+  pipeline_.request_task(kByteCountStepName, epoch, 0, 0);
+}
+
+// The objects and the digest are read before the flows, so a change during the count outdates its
+// result. The report is read last, so that it is computed during the merges.
 StepResult SummaryService::count_bytes(const StepTask& task) {
-  const CoverageSummaryPointer summary = publish_summary(reports_.read_epoch(task.first));
+  const EpochSnapshotPointer snapshot = reports_.read_epoch(task.first);
+  const CoverageSummaryPointer known = cache_.find_summary(task.first);
+  if (known && reports_.is_current(*known, snapshot) && has_current_bytes(*known))
+    return StepResult::kDone;
+  const uint64_t previous_digest = find_previous_digest(task.first).value_or(0);
+  const uint64_t byte_count = count_merged_bytes_(task.first, task.stop);
+  const CoverageSummaryPointer summary = publish_summary(snapshot);
   if (!summary || has_current_bytes(*summary)) return StepResult::kDone;
+  if (!reports_.is_current(*summary, snapshot)) return StepResult::kRetry;
   const auto counted = std::make_shared<pb::CoverageSummary>(*summary);
-  pb::ByteCounts& counts = *counted->mutable_byte_counts();
-  counts.set_previous_epoch_digest(find_previous_digest(task.first).value_or(0));
-  counts.set_merged_byte_count(count_merged_bytes_(task.first, task.stop));
+  counted->mutable_byte_counts()->set_previous_epoch_digest(previous_digest);
+  counted->mutable_byte_counts()->set_merged_byte_count(byte_count);
   const CoverageSummaryPointer latest = cache_.find_summary(task.first);
   if (latest && latest->revision() == counted->revision()) cache_.add_summary(counted);
   return StepResult::kDone;

@@ -47,6 +47,8 @@ class SummaryService {
   CoverageSummaryPointer get_summary(Epoch epoch, const MergeWait& wait = {kReportMergeWait});
   // Lets the pipeline cache the current summary, and does not wait for it.
   void request_summary(Epoch epoch);
+  // The same for the merged bytes.
+  void request_byte_count(Epoch epoch);
   // Waits for no report or merge. Unless the current summary is cached, it requests that from the
   // pipeline, and returns ReportService::find_earlier_summary or nullptr.
   CoverageSummaryPointer find_summary(Epoch epoch);

@@ -9,6 +9,7 @@
 #include <tuple>
 #include <utility>
 
+#include "common/base/parallel.h"
 #include "common/protocol/fence.h"
 
 namespace flowstitch::collector {
@@ -84,13 +85,15 @@ std::vector<size_t> partition_entries(int skipped_bits, int bit_count, const aut
 
 // A stable sort by fingerprint. Fingerprints are uniform, so two counting sorts leave little to
 // compare, and the second one stays within the CPU's cache.
+// The first `common_bits` of all fingerprints are equal.
 template <typename Entry>
-std::vector<Entry> sort_by_fingerprint(const auto& visit_entries) {
+std::vector<Entry> sort_by_fingerprint(int common_bits, const auto& visit_entries) {
   constexpr int kFirstBitCount = 9;
   std::vector<Entry> entries;
   std::vector<Entry> part;
   auto part_begin = size_t{0};
-  for (const size_t part_end : partition_entries(0, kFirstBitCount, visit_entries, entries)) {
+  for (const size_t part_end :
+       partition_entries(common_bits, kFirstBitCount - common_bits, visit_entries, entries)) {
     const std::span unsorted = std::span(entries).first(part_end).subspan(part_begin);
     const auto visit_part = [&](const auto& add_entry) {
       std::ranges::for_each(unsorted, add_entry);
@@ -143,7 +146,7 @@ class AuditSample::Builder {
   }
 
   void add_manifests(const Timing& timing, const RouterManifests& manifests,
-                     const std::set<RouterId>& routers_without_batches) {
+                     const std::set<RouterId>& routers_without_batches, size_t thread_count) {
     for (const auto& [router, manifest] : manifests) {
       const uint8_t level = manifest->measurement().audit_list().initial_level();
       common_level_ = std::max(common_level_, level);
@@ -160,37 +163,85 @@ class AuditSample::Builder {
     sample_.is_router_complete_ = is_complete_;
     has_unlisted_records_ = std::ranges::count(has_counter_manifest_, true) > 0 ||
                             std::ranges::any_of(unread_manifest_counts_, std::identity());
-    const auto records = sort_by_fingerprint<RecordEntry>([&](const auto& add_entry) {
-      for (const auto& [router, manifest] : manifests) {
-        if (routers_without_batches.contains(router)) continue;
-        for (const uint64_t fingerprint :
-             manifest->measurement().audit_list().record_fingerprints()) {
-          add_entry({fingerprint});
-        }
-      }
+    constexpr int kMaxPartBitCount = 3;
+    const int bit_count = std::min<int>(std::bit_width(thread_count / 2), kMaxPartBitCount);
+    std::vector<SamplePart> parts(size_t{1} << bit_count);
+    run_tasks(parts.size(), {thread_count}, [&](size_t index, size_t /*thread_index*/) {
+      parts[index] = {bit_count, index, {}, {}, sample_.unseen_flow_counts_};
+      join_part(manifests, routers_without_batches, parts[index]);
     });
-    const auto observations = sort_by_fingerprint<Observation>(
-        [&](const auto& add_entry) { visit_observations(manifests, add_entry); });
-    auto record = records.begin();
-    for (auto begin = observations.begin(), end = begin; begin != observations.end(); begin = end) {
-      while (end != observations.end() && end->fingerprint == begin->fingerprint) ++end;
-      while (record != records.end() && record->fingerprint < begin->fingerprint) ++record;
-      add_flow({begin, end}, record != records.end() && record->fingerprint == begin->fingerprint);
+    sample_.flows_.reserve(std::transform_reduce(parts.begin(), parts.end(), size_t{0}, std::plus(),
+                                                 [](auto& part) { return part.flows.size(); }));
+    for (const SamplePart& part : parts) {
+      sample_.flows_.insert(sample_.flows_.end(), part.flows.begin(), part.flows.end());
+      for (const auto& [link, count] : part.lost_flow_counts)
+        sample_.lost_flow_counts_[link] += count;
+      std::vector<double>& unseen_counts = sample_.unseen_flow_counts_;
+      std::ranges::transform(unseen_counts, part.unseen_flow_counts, unseen_counts.begin(),
+                             std::plus());
     }
   }
 
  private:
+  // The fingerprints whose first `bit_count` bits are `prefix`, and what their flows add to a
+  // sample.
+  struct SamplePart {
+    int bit_count = 0;
+    uint64_t prefix = 0;
+    std::vector<AuditFlow> flows;
+    // Sums of powers of 2, which do not depend on the division into parts.
+    FlowCountsByLink lost_flow_counts;
+    std::vector<double> unseen_flow_counts;
+
+    // Without a branch, which would be mispredicted for each of the part's fingerprints.
+    void select_indexes(const google::protobuf::RepeatedField<uint64_t>& fingerprints,
+                        std::vector<int>& indexes) const {
+      indexes.resize(fingerprints.size());
+      size_t count = 0;
+      for (int index = 0; index < fingerprints.size(); ++index) {
+        indexes[count] = index;
+        count += fingerprints.Get(index) >> 1 >> (63 - bit_count) == prefix;
+      }
+      indexes.resize(count);
+    }
+  };
+
+  void join_part(const RouterManifests& manifests,
+                 const std::set<RouterId>& routers_without_batches, SamplePart& part) const {
+    std::vector<int> indexes;
+    const auto records = sort_by_fingerprint<RecordEntry>(part.bit_count, [&](const auto& add) {
+      for (const auto& [router, manifest] : manifests) {
+        if (routers_without_batches.contains(router)) continue;
+        const auto& fingerprints = manifest->measurement().audit_list().record_fingerprints();
+        part.select_indexes(fingerprints, indexes);
+        for (const int index : indexes) add({fingerprints.Get(index)});
+      }
+    });
+    const auto observations = sort_by_fingerprint<Observation>(
+        part.bit_count, [&](const auto& add) { visit_observations(manifests, part, add); });
+    auto record = records.begin();
+    for (auto begin = observations.begin(), end = begin; begin != observations.end(); begin = end) {
+      while (end != observations.end() && end->fingerprint == begin->fingerprint) ++end;
+      while (record != records.end() && record->fingerprint < begin->fingerprint) ++record;
+      add_flow({begin, end}, record != records.end() && record->fingerprint == begin->fingerprint,
+               part);
+    }
+  }
+
   uint8_t get_min_level(const pb::AuditList& list) const {
     return std::max<uint8_t>(list.min_level(), common_level_);
   }
 
-  void visit_observations(const RouterManifests& manifests, const auto& visit) const {
+  void visit_observations(const RouterManifests& manifests, const SamplePart& part,
+                          const auto& visit) const {
+    std::vector<int> indexes;
     uint32_t port_offset = 0;
     for (const auto& [router, manifest] : manifests) {
       const pb::Measurement& measurement = manifest->measurement();
       const pb::AuditList& list = measurement.audit_list();
       const uint8_t min_level = get_min_level(list);
-      for (int index = 0; index < list.fingerprints_size(); ++index) {
+      part.select_indexes(list.fingerprints(), indexes);
+      for (const int index : indexes) {
         if (list.levels(index) < min_level) continue;
         const uint32_t hops =
             measurement.contexts(static_cast<int>(list.context_indexes(index))).hops();
@@ -208,7 +259,7 @@ class AuditSample::Builder {
   }
 
   // The lists are nested samples, so the one with the least level decides whether a flow is listed.
-  void add_flow(Observations observations, bool is_recorded) {
+  void add_flow(Observations observations, bool is_recorded, SamplePart& part) const {
     uint8_t min_level = kNoLevel;
     uint8_t interior_level = kNoLevel;
     for (const Observation& observation : observations) {
@@ -218,7 +269,7 @@ class AuditSample::Builder {
       }
       if (is_lost_on_link(observation, observations)) {
         const Context& context = observation.context;
-        sample_.lost_flow_counts_[{context.router, context.next}] +=
+        part.lost_flow_counts[{context.router, context.next}] +=
             get_level_weight(std::max(observation.min_level, min_levels_[context.next]));
       }
     }
@@ -247,10 +298,10 @@ class AuditSample::Builder {
         has_unlisted_records_ &&
         std::ranges::any_of(observations, std::bind_front(&Builder::may_have_unlisted_record, this),
                             &Observation::context);
-    sample_.flows_.push_back(flow);
+    part.flows.push_back(flow);
     for (const RouterId router : {flow.ingress, flow.egress}) {
       if (flow.is_interior && !is_complete_[router] && is_unseen_by(router, observations)) {
-        sample_.unseen_flow_counts_[router] +=
+        part.unseen_flow_counts[router] +=
             get_level_weight(std::max(min_level, min_levels_[router]));
       }
     }
@@ -311,10 +362,12 @@ class AuditSample::Builder {
 };
 
 AuditSample::AuditSample(const Timing& timing, std::span<const DecodedManifest> manifests,
-                         size_t router_count, const std::set<RouterId>& routers_without_batches)
+                         size_t router_count, const std::set<RouterId>& routers_without_batches,
+                         size_t thread_count)
     : port_names_{""}, unseen_flow_counts_(router_count) {
   Builder(*this, manifests, router_count)
-      .add_manifests(timing, select_sampled_manifests(timing, manifests), routers_without_batches);
+      .add_manifests(timing, select_sampled_manifests(timing, manifests), routers_without_batches,
+                     thread_count);
   filter_.resize(std::bit_ceil(flows_.size() / 2));
   for (const AuditFlow& flow : flows_) {
     filter_[flow.fingerprint / 64 & (filter_.size() - 1)] |= uint64_t{1} << flow.fingerprint % 64;

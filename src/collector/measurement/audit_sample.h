@@ -50,7 +50,7 @@ class AuditSample {
       : AuditSample(timing, decode_manifests(snapshot, router_count), router_count) {}
   // No flow counts as recorded by `routers_without_batches`.
   AuditSample(const Timing& timing, std::span<const DecodedManifest> manifests, size_t router_count,
-              const std::set<RouterId>& routers_without_batches = {});
+              const std::set<RouterId>& routers_without_batches = {}, size_t thread_count = 1);
 
   // Empty for an epoch of release 0.3.0 or earlier.
   std::span<const AuditFlow> get_flows() const { return flows_; }

@@ -22,18 +22,18 @@ constexpr int64_t kMaxRetryDurationUs = kSecondUs;
 // A snapshot's copies stay correct. Verifying the disk again only starts a repair before the scrub.
 constexpr int64_t kVerificationIntervalUs = kSecondUs;
 
+// Null if `cached`, which may be null, lacks the object.
+const SharedBytes* find_cached_content(const EpochSnapshotPointer& cached, const ObjectId& id) {
+  if (!cached) return nullptr;
+  const auto object = std::ranges::lower_bound(cached->objects, id, {}, &StoredObject::id);
+  return object != cached->objects.end() && object->id == id ? &object->content : nullptr;
+}
+
 // Empty if the readable `record` is corrupt. A mapping shows later changes of its file, so readers
-// get a copy, which is the one in `cached` if that has the object.
+// get a copy, which is `cached` if that is set and equal.
 std::optional<SharedBytes> copy_verified_content(const ObjectRecord& record,
-                                                 const EpochSnapshotPointer& cached) {
-  if (cached) {
-    const auto object =
-        std::ranges::lower_bound(cached->objects, record.info.id, {}, &StoredObject::id);
-    if (object != cached->objects.end() && object->id == record.info.id &&
-        object->content.view() == record.content.view()) {
-      return object->content;
-    }
-  }
+                                                 const SharedBytes* cached) {
+  if (cached != nullptr && cached->view() == record.content.view()) return *cached;
   SharedBytes copy{std::string(record.content.view())};
   if (compute_checksum(copy.view()) != record.info.checksum) return std::nullopt;
   return copy;
@@ -189,7 +189,8 @@ std::optional<ObjectRecord> LocalStore::read_verified_object(const ObjectId& id)
 }
 
 std::vector<StoredObject> LocalStore::read_objects(const EpochSelection& selection,
-                                                   std::span<const ObjectKind> kinds) {
+                                                   std::span<const ObjectKind> kinds,
+                                                   bool verifies_cached) {
   load_index(selection.epoch);
   const std::vector<ObjectRecord> records = visit_epoch(
       selection.epoch, [&](StoredEpoch& stored) { return stored.map_objects(selection, kinds); });
@@ -199,9 +200,12 @@ std::vector<StoredObject> LocalStore::read_objects(const EpochSelection& selecti
     const ObjectId& id = record.info.id;
     if (id.kind == ObjectKind::kBatch) {
       objects.push_back({id, record.content});
+    } else if (const SharedBytes* content = find_cached_content(cached, id);
+               content != nullptr && !verifies_cached) {
+      objects.push_back({id, *content});
     } else if (!is_memory_readable(record.content.view())) {
       discard_object(id, ContentState::kUnreadable);
-    } else if (std::optional<SharedBytes> copy = copy_verified_content(record, cached)) {
+    } else if (std::optional<SharedBytes> copy = copy_verified_content(record, content)) {
       objects.push_back({id, *std::move(copy)});
     } else {
       discard_object(id, ContentState::kCorrupt);
@@ -222,17 +226,17 @@ EpochSnapshotPointer LocalStore::make_snapshot(const EpochSelection& selection) 
   const uint64_t loss_count = loss_count_;
   const SnapshotCache::Entry cached = snapshots_.find_entry(selection.epoch);
   // After a loss, an equal digest may belong to a snapshot that maps the corrupt record of a batch.
-  if (cached.snapshot && cached.snapshot->digest == selection.compute_total_digest() &&
-      cached.loss_count == loss_count &&
-      now_us - cached.verification_us < kVerificationIntervalUs) {
+  const bool is_recent = cached.snapshot && cached.loss_count == loss_count &&
+                         now_us - cached.verification_us < kVerificationIntervalUs;
+  if (is_recent && cached.snapshot->digest == selection.compute_total_digest())
     return cached.snapshot;
-  }
   auto snapshot = std::make_shared<EpochSnapshot>(
-      EpochSnapshot{.epoch = selection.epoch, .objects = read_objects(selection, {})});
+      EpochSnapshot{.epoch = selection.epoch, .objects = read_objects(selection, {}, !is_recent)});
   for (const StoredObject& object : snapshot->objects)
     snapshot->digest += hash_object_id(object.id);
   if (!snapshot->objects.empty()) {
-    snapshots_.add_entry({snapshot, now_us, loss_count, snapshot->count_copied_bytes()});
+    snapshots_.add_entry({snapshot, is_recent ? cached.verification_us : now_us, loss_count,
+                          snapshot->count_copied_bytes()});
   }
   return snapshot;
 }

@@ -70,9 +70,11 @@ class LocalStore {
   // Has no objects if the epoch does not exist. Omits and discards corrupt objects, except for
   // batches, which their readers verify.
   EpochSnapshotPointer make_snapshot(const EpochSelection& selection);
-  // The objects of `kinds` in that snapshot. Empty `kinds` stand for all kinds.
+  // The objects of `kinds` in that snapshot. Empty `kinds` stand for all kinds. Without
+  // `verifies_cached`, it reads no object that the epoch's last snapshot has copied.
   std::vector<StoredObject> read_objects(const EpochSelection& selection,
-                                         std::span<const ObjectKind> kinds);
+                                         std::span<const ObjectKind> kinds,
+                                         bool verifies_cached = true);
 
   // Rises whenever a durable object is found missing, corrupt or unreadable.
   uint64_t get_loss_count() const { return loss_count_; }

@@ -355,6 +355,33 @@ TEST_F(ReportTest, IncludesManifestsThatArriveJustAfterTheRequest) {
   EXPECT_TRUE(service.get_report(kEpoch)->get_summary().is_final());
 }
 
+TEST_F(ReportTest, AbandonsAnIncompleteReportWhenTheLastManifestArrives) {
+  auto late_manifest = inputs.manifests.extract(1);
+  inputs.save_objects(store);
+  inputs.manifests.insert(std::move(late_manifest));
+  now_us += kAfterTimeoutUs;
+  // Only the computation of a report asks for the edge routers.
+  const auto is_edge_router = [&](RouterId router, Epoch) {
+    if (router == 0) std::this_thread::sleep_for(std::chrono::milliseconds(20));
+    inputs.save_objects(store);
+    return true;
+  };
+  ReportService service({.timing = kTiming, .router_count = 3, .is_edge_router = is_edge_router},
+                        store, history_builder, get_time_us);
+  EXPECT_TRUE(service.get_report(kEpoch)->get_summary().is_final());
+  EXPECT_EQ(get_report_count(service), 1);
+}
+
+TEST_F(ReportTest, ReadsThePreviousHistoryAgainOnlyAfterItsEpochChanges) {
+  EpochInputs(kTiming, kEpoch - 1, topology).save_objects(store);
+  inputs.has_history = false;
+  const uint64_t revision = publish_summary().revision();
+  store.set_first_shared_epoch(kEpoch);
+  EXPECT_EQ(summaries.get_summary(kEpoch)->revision(), revision);
+  store.write_quorum({{kEpoch - 1, ObjectKind::kRoutingHistory, 1}});
+  EXPECT_THROW(summaries.get_summary(kEpoch), UnavailableError);
+}
+
 TEST_F(ReportTest, ReplicaWithSlowClockWaitsForWhatAnotherHasPublished) {
   while (!reports.get_report(kEpoch)) now_us += kMillisecondUs;
   const int64_t offset_us = now_us - 2 * kTiming.clock_error_us - read_clock_us();

@@ -10,8 +10,18 @@ namespace {
 
 constexpr size_t kSampledRouterCount = 4;
 
+// Also checks that the thread count does not affect the result.
 AuditSample read_sample(const EpochInputs& inputs) {
-  return {kMeasuredTiming, inputs.make_snapshot(), kSampledRouterCount};
+  const auto manifests = decode_manifests(inputs.make_snapshot(), kSampledRouterCount);
+  AuditSample sample(kMeasuredTiming, manifests, kSampledRouterCount);
+  const AuditSample parallel(kMeasuredTiming, manifests, kSampledRouterCount, {}, 8);
+  EXPECT_TRUE(std::ranges::equal(sample.get_flows(), parallel.get_flows(), {},
+                                 &AuditFlow::fingerprint, &AuditFlow::fingerprint));
+  EXPECT_TRUE(std::ranges::equal(sample.get_flows(), parallel.get_flows(), {},
+                                 &AuditFlow::is_recorded, &AuditFlow::is_recorded));
+  EXPECT_EQ(sample.get_lost_flow_counts(), parallel.get_lost_flow_counts());
+  EXPECT_EQ(sample.get_unseen_flow_counts(), parallel.get_unseen_flow_counts());
+  return sample;
 }
 
 TEST(RouterCounters, CountEveryPacketByContextAndPort) {
