@@ -4,17 +4,18 @@
 
 #include <algorithm>
 #include <cmath>
-#include <cstring>
 #include <map>
+#include <ranges>
+#include <utility>
 
-#include "common/protocol/top.pb.h"
+#include "collector/top/report_reader.h"
 
 namespace flowstitch::collector {
 namespace {
 
 constexpr size_t kMaxIngressCount = 10;
-constexpr int kMajorityValueCount = 2 * kTopFieldCount;
-constexpr int kIngressValueCount = 3;
+// An address is worth counting exactly if its estimate reaches this share of what a row needs.
+constexpr double kMinPinnedShare = 0.5;
 
 struct TopAddressHash {
   size_t operator()(const NumericAddress& address) const { return hash_address(seed, address); }
@@ -46,7 +47,7 @@ struct TopTotals {
   double flow_count = 0;
   float flow_variance = 0;
   uint32_t entry_count = 0;
-  uint64_t estimated_packet_count = 0;
+  TopRates estimates{};
 };
 
 struct RankedAddress {
@@ -55,47 +56,16 @@ struct RankedAddress {
   const TopTotals* totals;
 };
 
+// Both are about the addresses with one hash, in the unit of TopSummarizer::compute_rank.
+struct FilterCell {
+  float estimate_sum = 0;     // No address has a greater estimate or lower bound.
+  float max_lower_bound = 0;  // One address has at least this lower bound.
+};
+
 struct RowDetails {
   std::array<absl::flat_hash_map<uint32_t, uint64_t>, kTopFieldCount> votes;  // By value.
   std::map<std::pair<RouterId, std::string>, int64_t> ingress_packet_counts;
 };
-
-bool is_valid_count(float count) { return std::isfinite(count) && count >= 0; }
-
-// Returns the list of `direction`, or null if `bytes` is malformed.
-const pb::TopAddresses* parse_top_report(const SharedBytes& bytes, TopDirection direction,
-                                         pb::TopReport& report) {
-  if (!report.ParseFromArray(bytes.data(), static_cast<int>(bytes.size()))) return nullptr;
-  const pb::TopAddresses& list =
-      direction == kTopSources ? report.sources() : report.destinations();
-  const int count = list.packet_counts_size();
-  const int64_t ipv6_count = count - int64_t{list.ipv4_count()};
-  const bool is_valid = ipv6_count >= 0 &&
-                        list.addresses().size() ==
-                            list.ipv4_count() * sizeof(uint32_t) + ipv6_count * sizeof(IpAddress) &&
-                        list.byte_counts_size() == count && list.flow_counts_size() == count &&
-                        list.estimated_packet_counts_size() == count &&
-                        list.majorities_size() == kMajorityValueCount * count &&
-                        list.ingress_ports_size() % kIngressValueCount == 0 &&
-                        is_valid_count(report.flow_count()) &&
-                        is_valid_count(report.flow_weight()) &&
-                        std::ranges::all_of(list.flow_counts(), is_valid_count);
-  return is_valid ? &list : nullptr;
-}
-
-NumericAddress read_top_address(const pb::TopAddresses& list, size_t index) {
-  const size_t ipv4_count = list.ipv4_count();
-  const char* bytes = list.addresses().data();
-  if (index < ipv4_count) {
-    uint32_t address = 0;
-    memcpy(&address, bytes + index * sizeof(address), sizeof(address));
-    return {4, uint64_t{be32toh(address)} << kIpv4BitCount};
-  }
-  IpAddress address;
-  memcpy(&address, bytes + ipv4_count * sizeof(uint32_t) + (index - ipv4_count) * sizeof(address),
-         sizeof(address));
-  return make_numeric_address(address, 6);
-}
 
 // Moves the `count` greatest to the front, descending, and removes the others.
 void keep_greatest(size_t count, std::vector<RankedAddress>& addresses) {
@@ -114,7 +84,8 @@ class TopSummarizer {
         seconds_(convert_to_seconds(query.window_count * kTopWindowUs)),
         has_min_rates_(std::ranges::count(query.min_rates, std::optional<double>()) <
                        kTopMetricCount),
-        prefixes_(query.prefixes) {
+        prefixes_(query.prefixes),
+        reader_(query.direction) {
     // Prefixes are nested or disjoint, so only the outermost ones remain.
     std::ranges::sort(prefixes_, [](const AddressRange& first, const AddressRange& second) {
       return std::tie(first.first, second.last) < std::tie(second.first, first.last);
@@ -126,6 +97,7 @@ class TopSummarizer {
 
   TopSummary summarize(std::span<const NumericAddress> pinned_addresses) && {
     add_reports();
+    add_addresses(compute_min_estimate());
     select_rows();
     if (!summary_.rows.empty()) add_details();
     select_pins(pinned_addresses);
@@ -139,31 +111,67 @@ class TopSummarizer {
     return prefix != prefixes_.end() && prefix->first <= address;
   }
 
-  // The greatest ratio of a rate to its minimum.
-  double compare_with_min_rates(const TopRates& rates) const {
+  // With minimums, the greatest ratio of a rate to its minimum, and otherwise the sorted rate.
+  double compute_rank(const TopRates& rates) const {
+    if (!has_min_rates_) return rates[query_.order];
     double ratio = 0;
     for (size_t metric = 0; metric < kTopMetricCount; ++metric) {
       const std::optional<double>& min_rate = query_.min_rates[metric];
-      if (min_rate) ratio = std::max(ratio, *min_rate == 0 ? INFINITY : rates[metric] / *min_rate);
+      if (min_rate) ratio = std::max(ratio, *min_rate == 0 ? 1 : rates[metric] / *min_rate);
     }
     return ratio;
   }
 
+  // At least the entry's lower bounds.
+  TopRates estimate_rates(const pb::TopCounts& counts, int index) const {
+    const double packet_count = std::max(counts.packet_counts(index), 1U);
+    const double estimate = std::max<double>(counts.estimated_packet_counts(index), packet_count);
+    const double factor = estimate / (packet_count * seconds_);
+    return {estimate / seconds_, factor * 8 * static_cast<double>(counts.byte_counts(index)),
+            factor * counts.flow_counts(index)};
+  }
+
+  void add_entry(const pb::TopCounts& counts, int index, TopTotals& totals) const {
+    totals.add_counts(counts.packet_counts(index), counts.byte_counts(index),
+                      counts.flow_counts(index), reader_.get_report().flow_weight());
+  }
+
+  FilterCell& find_cell(const NumericAddress& address) {
+    return cells_[hash_(address) & (cells_.size() - 1)];
+  }
+
+  // Calls visit(RouterId, const NumericAddress&, int index) while `reader_` has the entry's report.
+  template <typename Visitor>
+  void visit_addresses(Visitor visit) {
+    for (const auto& [router, bytes] : valid_reports_) {
+      reader_.open_report(*bytes);
+      for (int index = 0; index < reader_.get_address_count(); ++index) {
+        visit(router, reader_.get_address(index), index);
+      }
+    }
+  }
+
+  // Most entries are samples of light addresses. The cells keep them out of `totals_`, which would
+  // not fit in the processor's cache.
   void add_reports() {
+    constexpr size_t kCellsPerRouter = 32;
+    cells_.resize(std::bit_ceil(kCellsPerRouter * routers_.size() + 4 * query_.limit));
     TopTotals total;
     uint64_t max_packet_error = 0;
     for (const RouterTopReports& router : routers_) {
       TopWindow valid_count = 0;
       bool has_drops = false;
       for (const SharedBytes& bytes : router.reports) {
-        const pb::TopAddresses* list = parse_top_report(bytes, query_.direction, report_);
-        if (list == nullptr) continue;
+        const pb::TopCounts* counts = reader_.open_report(bytes) ? reader_.read_counts() : nullptr;
+        if (counts == nullptr) continue;
+        valid_reports_.emplace_back(router.router, &bytes);
         ++valid_count;
-        has_drops |= report_.has_drops();
-        max_packet_error += list->max_packet_error();
-        total.add_counts(report_.packet_count(), report_.byte_count(), report_.flow_count(),
-                         report_.flow_weight());
-        add_addresses(*list);
+        const pb::TopReport& report = reader_.get_report();
+        has_drops |= report.has_drops();
+        max_packet_error += reader_.get_list().max_packet_error();
+        total.add_counts(report.packet_count(), report.byte_count(), report.flow_count(),
+                         report.flow_weight());
+        add_to_cells(*counts);
       }
       if (valid_count < query_.window_count) summary_.missing_routers.push_back(router.router);
       if (has_drops) summary_.dropping_routers.push_back(router.router);
@@ -172,73 +180,95 @@ class TopSummarizer {
     summary_.max_error_packets_per_second = static_cast<double>(max_packet_error) / seconds_;
   }
 
-  void add_addresses(const pb::TopAddresses& list) {
-    for (int index = 0; index < list.packet_counts_size(); ++index) {
-      const NumericAddress address = read_top_address(list, index);
+  void add_to_cells(const pb::TopCounts& counts) {
+    for (int index = 0; index < reader_.get_address_count(); ++index) {
+      const NumericAddress address = reader_.get_address(index);
       if (!matches_prefixes(address)) continue;
-      TopTotals& totals = totals_[address];
-      totals.add_counts(list.packet_counts(index), list.byte_counts(index), list.flow_counts(index),
-                        report_.flow_weight());
-      totals.estimated_packet_count += list.estimated_packet_counts(index);
-      ++totals.entry_count;
+      FilterCell& cell = find_cell(address);
+      cell.estimate_sum += static_cast<float>(compute_rank(estimate_rates(counts, index)));
+      if (has_min_rates_) continue;
+      TopTotals totals;
+      add_entry(counts, index, totals);
+      const auto lower_bound = static_cast<float>(totals.compute_rates(seconds_)[query_.order]);
+      cell.max_lower_bound = std::max(cell.max_lower_bound, lower_bound);
     }
+  }
+
+  // An address with a lower estimate gets neither a row nor a pin.
+  double compute_min_estimate() const {
+    if (has_min_rates_) return kMinPinnedShare;
+    std::vector<float> bounds(cells_.size());
+    std::ranges::transform(cells_, bounds.begin(), &FilterCell::max_lower_bound);
+    const auto first_omitted = bounds.begin() + static_cast<ptrdiff_t>(query_.limit);
+    std::ranges::nth_element(bounds, first_omitted, std::greater());
+    return kMinPinnedShare * *first_omitted;
+  }
+
+  void add_addresses(double min_estimate) {
+    visit_addresses([&](RouterId /*router*/, const NumericAddress& address, int index) {
+      if (!matches_prefixes(address) || find_cell(address).estimate_sum < min_estimate) return;
+      const pb::TopCounts& counts = *reader_.read_counts();
+      TopTotals& totals = totals_[address];
+      add_entry(counts, index, totals);
+      std::ranges::transform(totals.estimates, estimate_rates(counts, index),
+                             totals.estimates.begin(), std::plus());
+      ++totals.entry_count;
+    });
   }
 
   void select_rows() {
     std::vector<RankedAddress> listed;
     for (const auto& [address, totals] : totals_) {
       const TopRates rates = totals.compute_rates(seconds_);
-      if (has_min_rates_ && compare_with_min_rates(rates) < 1) continue;
+      if (has_min_rates_ && compute_rank(rates) < 1) continue;
       listed.push_back({rates[query_.order], &address, &totals});
     }
     summary_.is_truncated = listed.size() > query_.limit;
     keep_greatest(query_.limit, listed);
     for (const auto& [rank, address, totals] : listed) {
-      summary_.rows.push_back({*address, totals->compute_rates(seconds_),
-                               static_cast<double>(totals->estimated_packet_count) / seconds_});
+      summary_.rows.push_back(
+          {*address, totals->compute_rates(seconds_), totals->estimates[kTopPackets]});
     }
   }
 
-  // A second pass, because few of the addresses have a row.
   void add_details() {
     TopAddressMap<RowDetails> details;
     for (const TopRow& row : summary_.rows) details[row.address];
-    for (const RouterTopReports& router : routers_) {
-      for (const SharedBytes& bytes : router.reports) {
-        const pb::TopAddresses* list = parse_top_report(bytes, query_.direction, report_);
-        if (list != nullptr) add_list_details(router.router, *list, details);
-      }
-    }
+    visit_addresses([&](RouterId router, const NumericAddress& address, int index) {
+      const auto entry = details.find(address);
+      if (entry != details.end()) add_entry_details(router, index, entry->second);
+    });
     for (TopRow& row : summary_.rows) write_details(details[row.address], row);
   }
 
-  void add_list_details(RouterId router, const pb::TopAddresses& list,
-                        TopAddressMap<RowDetails>& details) const {
-    int port_offset = 0;
-    for (int index = 0; index < list.packet_counts_size(); ++index) {
-      const auto entry = details.find(read_top_address(list, index));
-      if (entry == details.end()) continue;
-      auto& [votes, ingress_packet_counts] = entry->second;
-      for (int field = 0; field < kTopFieldCount; ++field) {
-        const int offset = index * kMajorityValueCount + 2 * field;
-        votes[field][list.majorities(offset)] += list.majorities(offset + 1);
-      }
-      int64_t other_packet_count = list.packet_counts(index);
-      for (; port_offset < list.ingress_ports_size(); port_offset += kIngressValueCount) {
-        const uint32_t* triple = &list.ingress_ports()[port_offset];
-        if (std::cmp_greater(triple[0], index)) break;
-        const auto name = report_.port_names().find(triple[1]);
-        if (std::cmp_less(triple[0], index) || name == report_.port_names().end()) continue;
-        ingress_packet_counts[{router, name->second}] += triple[2];
-        other_packet_count -= triple[2];
-      }
-      if (other_packet_count > 0) ingress_packet_counts[{router, ""}] += other_packet_count;
+  void add_entry_details(RouterId router, int index, RowDetails& row) {
+    const pb::TopDetails* details = reader_.read_details();
+    if (details == nullptr) return;
+    for (int field = 0; field < kTopFieldCount; ++field) {
+      const int offset = index * TopReportReader::kMajorityValueCount + 2 * field;
+      row.votes[field][details->majorities(offset)] += details->majorities(offset + 1);
     }
+    const auto get_triple = [&](int number) {
+      return &details->ingress_ports()[number * TopReportReader::kIngressValueCount];
+    };
+    const int triple_count = details->ingress_ports_size() / TopReportReader::kIngressValueCount;
+    int64_t other_packet_count = reader_.read_counts()->packet_counts(index);
+    const auto numbers = std::views::iota(0, triple_count);
+    for (const int number :
+         std::ranges::equal_range(numbers, static_cast<uint32_t>(index), {},
+                                  [&](int other) { return get_triple(other)[0]; })) {
+      const uint32_t* triple = get_triple(number);
+      if (std::cmp_greater_equal(triple[1], details->port_names_size())) continue;
+      row.ingress_packet_counts[{router, details->port_names(static_cast<int>(triple[1]))}] +=
+          triple[2];
+      other_packet_count -= triple[2];
+    }
+    if (other_packet_count > 0) row.ingress_packet_counts[{router, ""}] += other_packet_count;
   }
 
   void write_details(const RowDetails& details, TopRow& row) const {
     constexpr double kMinMainShare = 0.2;
-    for (size_t field = 0; field < kTopFieldCount; ++field) {
+    for (size_t field = 0; field < kTopFieldCount && !details.votes[field].empty(); ++field) {
       const auto& [value, votes] = *std::ranges::max_element(
           details.votes[field], {},
           [](const auto& entry) { return std::pair(entry.second, entry.first); });
@@ -260,7 +290,6 @@ class TopSummarizer {
     constexpr size_t kMaxRequestPinCount = kMaxPinnedAddressCount / 2;
     constexpr size_t kMaxNewPinCount = 16;
     constexpr double kMinUndercount = 1.05;
-    constexpr double kMinShareOfBar = 0.5;
     const double least_row_rate =
         summary_.is_truncated ? summary_.rows.back().rates[query_.order] : 0;
     const auto is_pinned = [&](const NumericAddress& address) {
@@ -268,19 +297,14 @@ class TopSummarizer {
     };
     std::vector<RankedAddress> candidates;
     for (const auto& [address, totals] : totals_) {
-      if (totals.entry_count < 2) continue;
-      const auto packet_count = static_cast<double>(std::max<uint64_t>(totals.packet_count, 1));
-      const double factor = static_cast<double>(totals.estimated_packet_count) / packet_count;
-      const TopRates estimates = {factor * packet_count / seconds_,
-                                  factor * 8 * static_cast<double>(totals.byte_count) / seconds_,
-                                  factor * std::min(totals.flow_count, packet_count) / seconds_};
-      const double ratio = has_min_rates_ ? compare_with_min_rates(estimates) : INFINITY;
-      if (ratio < kMinShareOfBar || estimates[query_.order] < kMinShareOfBar * least_row_rate ||
-          (factor < kMinUndercount && !is_pinned(address))) {
-        continue;
+      const double rank = compute_rank(totals.estimates);
+      const bool is_undercounted = totals.estimates[kTopPackets] * seconds_ >=
+                                   kMinUndercount * static_cast<double>(totals.packet_count);
+      if (totals.entry_count >= 2 && (!has_min_rates_ || rank >= kMinPinnedShare) &&
+          totals.estimates[query_.order] >= kMinPinnedShare * least_row_rate &&
+          (is_undercounted || is_pinned(address))) {
+        candidates.push_back({rank, &address, &totals});
       }
-      candidates.push_back(
-          {std::isinf(ratio) ? estimates[query_.order] : ratio, &address, &totals});
     }
     keep_greatest(std::min(query_.limit + kMaxNewPinCount / 2, kMaxRequestPinCount), candidates);
     size_t new_count = 0;
@@ -296,7 +320,10 @@ class TopSummarizer {
   const double seconds_;
   const bool has_min_rates_;
   std::vector<AddressRange> prefixes_;  // Sorted and disjoint.
-  pb::TopReport report_;
+  TopReportReader reader_;
+  std::vector<std::pair<RouterId, const SharedBytes*>> valid_reports_;
+  const TopAddressHash hash_;
+  std::vector<FilterCell> cells_;
   TopAddressMap<TopTotals> totals_;
   TopSummary summary_;
 };

@@ -25,6 +25,7 @@ class HeavyHitterSketch {
  public:
   static constexpr size_t kWayCount = 8;
   static constexpr uint32_t kMaxWeight = (uint32_t{1} << 27) - 1;
+  static constexpr size_t kNoEntry = SIZE_MAX;
 
   // `capacity` is rounded up to a power of two.
   explicit HeavyHitterSketch(size_t capacity)
@@ -38,7 +39,28 @@ class HeavyHitterSketch {
 
   // Returns the key's Value, which is value-initialized if the key had no entry.
   [[gnu::always_inline]] Value& add_weight(const Key& key, uint64_t hash, uint32_t weight) {
-    const size_t index = find_or_insert_entry(key, hash);
+    return add_entry_weight(find_or_insert_entry(key, hash), weight);
+  }
+
+  // The next three are the steps of add_weight for a key that has an entry. A batch is faster with
+  // all lookups before all updates. The index is kNoEntry, or that of the only entry that may have
+  // the key, until the next insertion.
+  [[gnu::always_inline]] size_t find_tag(uint64_t hash) const {
+    const size_t bucket_index = get_bucket_index(hash);
+    const uint32_t* tags = buckets_[bucket_index].tags.data();
+    const auto tag = static_cast<int32_t>(get_tag(hash));
+    Lanes numbers = ((load_lanes(tags) == tag) & Lanes{1, 2, 3, 4}) |
+                    ((load_lanes(tags + kWayCount / 2) == tag) & Lanes{5, 6, 7, 8});
+    numbers |= __builtin_shufflevector(numbers, numbers, 2, 3, 0, 1);
+    numbers |= __builtin_shufflevector(numbers, numbers, 1, 0, 3, 2);
+    const auto way_number = static_cast<uint32_t>(numbers[0]);
+    return (bucket_index * kWayCount + way_number - 1) | -static_cast<size_t>(way_number == 0);
+  }
+  bool has_key(size_t index, const Key& key) const {
+    static_assert(std::has_unique_object_representations_v<Key>);
+    return memcmp(&entries_[index].key, &key, sizeof(Key)) == 0;
+  }
+  [[gnu::always_inline]] Value& add_entry_weight(size_t index, uint32_t weight) {
     uint32_t& state = get_state(index);
     state += std::min(weight, kMaxWeight - (state & kMaxWeight));
     return entries_[index].value;
@@ -78,7 +100,6 @@ class HeavyHitterSketch {
   }
 
  private:
-  static constexpr size_t kNoEntry = SIZE_MAX;
   static constexpr uint32_t kPinnedFlag = kMaxWeight + 1;
   static constexpr size_t kCacheLineSize = 64;
 
@@ -93,29 +114,16 @@ class HeavyHitterSketch {
   };
 
   using Lanes [[gnu::vector_size(16)]] = int32_t;
-  using Halves = std::array<Lanes, 2>;
 
+  static Lanes load_lanes(const uint32_t* values) {
+    Lanes lanes;
+    memcpy(&lanes, values, sizeof(lanes));
+    return lanes;
+  }
   static uint32_t get_tag(uint64_t hash) { return static_cast<uint32_t>(hash >> 32) | 1; }
   size_t get_bucket_index(uint64_t hash) const { return hash & (buckets_.size() - 1); }
   uint32_t& get_state(size_t index) {
     return buckets_[index / kWayCount].states[index % kWayCount];
-  }
-  bool has_key(size_t index, const Key& key) const {
-    static_assert(std::has_unique_object_representations_v<Key>);
-    return memcmp(&entries_[index].key, &key, sizeof(Key)) == 0;
-  }
-
-  // At most one way of a bucket has a given tag.
-  [[gnu::always_inline]] size_t find_tag(uint64_t hash) const {
-    const size_t bucket_index = get_bucket_index(hash);
-    const auto tags = std::bit_cast<Halves>(buckets_[bucket_index].tags);
-    const auto tag = static_cast<int32_t>(get_tag(hash));
-    const Lanes numbers =
-        ((tags[0] == tag) & Lanes{1, 2, 3, 4}) | ((tags[1] == tag) & Lanes{5, 6, 7, 8});
-    const auto words = std::bit_cast<std::array<uint64_t, 2>>(numbers);
-    const uint64_t word = words[0] | words[1];
-    const auto way_number = static_cast<uint32_t>(word | word >> 32);
-    return way_number == 0 ? kNoEntry : bucket_index * kWayCount + way_number - 1;
   }
 
   [[gnu::always_inline]] size_t find_lightest_entry(size_t bucket_index) const {

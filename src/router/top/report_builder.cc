@@ -31,6 +31,7 @@ AddressSelection select_addresses(const WindowCounts& window, size_t direction,
   const AddressSketch& sketch = window.sketches[direction];
   AddressSelection selection{{}, sketch.get_max_unlisted_weight()};
   std::vector<ListedAddress> light;
+  light.reserve(std::min<size_t>(window.packet_count, WindowCounts::kSketchCapacity));
   const float packet_factor = 1 / static_cast<float>(window.packet_count);
   const float byte_factor = 1 / static_cast<float>(std::max<uint64_t>(window.byte_count, 1));
   const auto flow_factor = static_cast<float>(1 / std::max(window.flow_count, 1.0));
@@ -55,35 +56,53 @@ AddressSelection select_addresses(const WindowCounts& window, size_t direction,
     selection.max_packet_error = std::max(selection.max_packet_error, omitted.weight);
     selection.share_threshold = std::max(selection.share_threshold, omitted.priority);
   }
+  // With sampled admission, a weight is an estimate. This exceeds its error but for about 1 in
+  // 10^9.
+  if (const double interval = window.admission_intervals[direction]; interval > 1) {
+    selection.max_packet_error +=
+        static_cast<uint32_t>(6 * std::sqrt(selection.max_packet_error * interval) + 20 * interval);
+  }
   selection.addresses.insert(selection.addresses.end(), light.begin(), sample_end);
   return selection;
 }
 
-void write_addresses(AddressSelection selection, pb::TopAddresses& list) {
+void write_addresses(AddressSelection selection, std::span<const std::string> port_names,
+                     pb::TopAddresses& list) {
+  pb::TopCounts columns;
+  pb::TopDetails details;
+  std::vector<PortIndex> used_ports;
   const auto ipv6 = std::ranges::partition(
       selection.addresses, [](const ListedAddress& entry) { return entry.key->ip_version == 4; });
   list.set_ipv4_count(selection.addresses.size() - ipv6.size());
   list.set_max_packet_error(selection.max_packet_error);
   for (const auto& [key, counts, weight, share, priority] : selection.addresses) {
-    const uint32_t index = list.packet_counts_size();
+    const uint32_t index = columns.packet_counts_size();
     list.mutable_addresses()->append(reinterpret_cast<const char*>(key->address.data()),
                                      key->ip_version == 4 ? sizeof(uint32_t) : sizeof(IpAddress));
-    list.add_packet_counts(counts->packet_count);
-    list.add_byte_counts(counts->byte_count);
-    list.add_flow_counts(counts->flow_count);
+    columns.add_packet_counts(counts->packet_count);
+    columns.add_byte_counts(counts->byte_count);
+    columns.add_flow_counts(counts->flow_count);
     const double estimate = weight * std::max<double>(1, selection.share_threshold / share);
-    list.add_estimated_packet_counts(std::llround(std::min<double>(estimate, UINT32_MAX)));
+    columns.add_estimated_packet_counts(std::llround(std::min<double>(estimate, UINT32_MAX)));
     for (size_t field = 0; field < kTopFieldCount; ++field) {
-      list.add_majorities(counts->field_values[field]);
-      list.add_majorities(counts->field_votes[field]);
+      details.add_majorities(counts->field_values[field]);
+      details.add_majorities(counts->field_votes[field]);
     }
     for (size_t slot = 0; slot < AddressCounts::kPortSlotCount; ++slot) {
-      if (counts->port_votes[slot] == 0) continue;
-      list.add_ingress_ports(index);
-      list.add_ingress_ports(counts->ports[slot]);
-      list.add_ingress_ports(counts->port_votes[slot]);
+      const PortIndex port = counts->ports[slot];
+      if (counts->port_votes[slot] == 0 || port >= port_names.size()) continue;
+      auto used = std::ranges::find(used_ports, port);
+      if (used == used_ports.end()) {
+        used = used_ports.insert(used, port);
+        details.add_port_names(port_names[port]);
+      }
+      details.add_ingress_ports(index);
+      details.add_ingress_ports(used - used_ports.begin());
+      details.add_ingress_ports(counts->port_votes[slot]);
     }
   }
+  list.set_counts(columns.SerializeAsString());
+  list.set_details(details.SerializeAsString());
 }
 
 }  // namespace
@@ -97,13 +116,9 @@ pb::TopReport build_top_report(const WindowCounts& counts, std::span<const std::
   report.set_flow_count(static_cast<float>(counts.flow_count));
   report.set_flow_weight(counts.flow_weight);
   for (const TopDirection direction : {kTopDestinations, kTopSources}) {
-    pb::TopAddresses& list =
-        direction == kTopSources ? *report.mutable_sources() : *report.mutable_destinations();
-    write_addresses(select_addresses(counts, direction, random), list);
-    for (int index = 1; index < list.ingress_ports_size(); index += 3) {
-      const uint32_t port = list.ingress_ports(index);
-      if (port < port_names.size()) (*report.mutable_port_names())[port] = port_names[port];
-    }
+    write_addresses(
+        select_addresses(counts, direction, random), port_names,
+        direction == kTopSources ? *report.mutable_sources() : *report.mutable_destinations());
   }
   return report;
 }

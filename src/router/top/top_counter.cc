@@ -4,9 +4,16 @@
 #include <utility>
 
 namespace flowstitch::router {
+namespace {
+
+constexpr uint32_t kMaxAdmissionInterval = 16;
+constexpr std::array<float, kMaxParsedPacketCount> kNoNewFlows{};
+
+}  // namespace
 
 TopCounter::TopCounter(int64_t start_us, uint64_t seed, WindowHandler handle_window)
     : hasher_(seed),
+      random_(seed),
       handle_window_(std::move(handle_window)),
       first_open_window_(start_us / kTopWindowUs) {}
 
@@ -25,11 +32,7 @@ size_t TopCounter::add_window_packets(const ParsedPacket* packets, const float* 
     return 1;
   }
   WindowCounts& counts = find_slot(window).counts;
-  auto& [destinations, sources] = counts.sketches;
-  const float flow_factor = window >= first_flow_window_ ? 1 : 0;
-
-  // The first loop prefetches the buckets for the second.
-  std::array<std::array<uint64_t, kTopDirectionCount>, kMaxParsedPacketCount> hashes;
+  if (window < first_flow_window_) new_flow_counts = kNoNewFlows.data();
   size_t count = 0;
   uint64_t byte_count = 0;
   float flow_count = 0;
@@ -37,29 +40,82 @@ size_t TopCounter::add_window_packets(const ParsedPacket* packets, const float* 
   for (; count < indexes.size(); ++count) {
     const ParsedPacket& packet = packets[indexes[count]];
     if (static_cast<uint64_t>(packet.time_us - window * kTopWindowUs) >= kTopWindowUs) break;
-    hashes[count] = {hasher_.hash_address(packet.key.dst_addr, packet.key.ip_version),
-                     hasher_.hash_address(packet.key.src_addr, packet.key.ip_version)};
-    destinations.prefetch(hashes[count][kTopDestinations]);
-    sources.prefetch(hashes[count][kTopSources]);
     byte_count += packet.ip_length;
     flow_count += new_flow_counts[indexes[count]];
     flow_weight = std::max(flow_weight, new_flow_counts[indexes[count]]);
   }
+  add_to_sketch<kTopDestinations>(packets, new_flow_counts, indexes.first(count), counts);
+  add_to_sketch<kTopSources>(packets, new_flow_counts, indexes.first(count), counts);
   counts.packet_count += count;
   counts.byte_count += byte_count;
-  counts.flow_count += flow_factor * flow_count;
+  counts.flow_count += flow_count;
   counts.flow_weight = flow_weight;
-
-  for (size_t rank = 0; rank < count; ++rank) {
-    const ParsedPacket& packet = packets[indexes[rank]];
-    const float new_flow_count = flow_factor * new_flow_counts[indexes[rank]];
-    destinations
-        .add_weight({packet.key.dst_addr, packet.key.ip_version}, hashes[rank][kTopDestinations], 1)
-        .add_packet(packet, new_flow_count);
-    sources.add_weight({packet.key.src_addr, packet.key.ip_version}, hashes[rank][kTopSources], 1)
-        .add_packet(packet, new_flow_count);
-  }
   return count;
+}
+
+// Replacing an entry costs several times as much as a lookup, and nearly every packet of a spoofed
+// flood would do it. Once a busy sketch overflows, only a random sample of the packets may.
+template <TopDirection kDirection>
+void TopCounter::add_to_sketch(const ParsedPacket* packets, const float* new_flow_counts,
+                               std::span<const uint16_t> indexes, WindowCounts& counts) {
+  AddressSketch& sketch = counts.sketches[kDirection];
+  const auto get_key = [&](size_t rank) {
+    const FlowKey& key = packets[indexes[rank]].key;
+    return AddressKey{kDirection == kTopSources ? key.src_addr : key.dst_addr, key.ip_version};
+  };
+  const auto add_packet = [&](size_t rank, AddressCounts& address_counts) {
+    address_counts.add_packet(packets[indexes[rank]], new_flow_counts[indexes[rank]]);
+  };
+  const size_t count = indexes.size();
+  const AddressHasher hasher = hasher_;  // A copy stays in registers.
+  std::array<uint64_t, kMaxParsedPacketCount> hashes;
+#pragma GCC unroll 4
+  for (size_t rank = 0; rank < count; ++rank) {
+    const FlowKey& key = packets[indexes[rank]].key;
+    hashes[rank] = hasher.hash_address(kDirection == kTopSources ? key.src_addr : key.dst_addr,
+                                       key.ip_version);
+    sketch.prefetch(hashes[rank]);
+  }
+
+  uint32_t& interval = counts.admission_intervals[kDirection];
+  if (sketch.get_max_unlisted_weight() > 0) {
+    interval = std::clamp<uint64_t>(counts.packet_count / WindowCounts::kSketchCapacity, 1,
+                                    kMaxAdmissionInterval);
+  }
+  if (interval > 1) {
+    // The gaps are uniform with the mean `interval`. An admitted address is credited with the
+    // weight of the packets that were passed over.
+    const auto draw_gap = [&] { return 1 + random_() % (2 * interval - 1); };
+    size_t& rank = next_admission_ranks_[kDirection];
+    for (; rank < count; rank += draw_gap()) {
+      if (sketch.find_tag(hashes[rank]) != AddressSketch::kNoEntry) continue;
+      sketch.add_weight(get_key(rank), hashes[rank], interval - 1);
+    }
+    rank -= count;
+  }
+
+  // Whether a packet has an entry is unpredictable, so the hits are listed without a branch.
+  std::array<size_t, kMaxParsedPacketCount> entries;
+#pragma GCC unroll 4
+  for (size_t rank = 0; rank < count; ++rank) entries[rank] = sketch.find_tag(hashes[rank]);
+  std::array<uint16_t, kMaxParsedPacketCount> hit_ranks;
+  size_t hit_count = 0;
+#pragma GCC unroll 4
+  for (size_t rank = 0; rank < count; ++rank) {
+    hit_ranks[hit_count] = static_cast<uint16_t>(rank);
+    hit_count += entries[rank] != AddressSketch::kNoEntry;
+  }
+  for (const size_t rank : std::span(hit_ranks).first(hit_count)) {
+    if (sketch.has_key(entries[rank], get_key(rank))) [[likely]] {
+      add_packet(rank, sketch.add_entry_weight(entries[rank], 1));
+    } else {
+      entries[rank] = AddressSketch::kNoEntry;
+    }
+  }
+  for (size_t rank = 0; interval == 1 && rank < count; ++rank) {
+    if (entries[rank] != AddressSketch::kNoEntry) continue;
+    add_packet(rank, sketch.add_weight(get_key(rank), hashes[rank], 1));
+  }
 }
 
 TopCounter::Slot& TopCounter::find_slot(TopWindow window) {

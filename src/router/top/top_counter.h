@@ -3,6 +3,7 @@
 #include <array>
 #include <functional>
 #include <optional>
+#include <random>
 #include <span>
 #include <vector>
 
@@ -21,6 +22,8 @@ struct WindowCounts {
   uint64_t byte_count = 0;
   double flow_count = 0;
   float flow_weight = 0;  // The greatest `new_flow_counts` of a packet.
+  // By direction: at least one packet in this many could give its address an entry.
+  std::array<uint32_t, kTopDirectionCount> admission_intervals = {1, 1};
   std::array<AddressSketch, kTopDirectionCount> sketches = {AddressSketch(kSketchCapacity),
                                                             AddressSketch(kSketchCapacity)};
 };
@@ -34,8 +37,8 @@ class TopCounter {
 
   TopCounter(int64_t start_us, uint64_t seed, WindowHandler handle_window);
 
-  // Counts packets[index] for each of at most kMaxParsedPacketCount `indexes`. It stands for
-  // new_flow_counts[index] new flows. May close windows to make room.
+  // Counts packets[index] for each of `indexes`, which are below kMaxParsedPacketCount. It stands
+  // for new_flow_counts[index] new flows. May close windows to make room.
   void add_packets(const ParsedPacket* packets, const float* new_flow_counts,
                    std::span<const uint16_t> indexes);
   // Some packets from before `end_us` were not passed to add_packets.
@@ -63,9 +66,14 @@ class TopCounter {
   // Returns the number of leading `indexes` that it has counted: those in the first one's window.
   size_t add_window_packets(const ParsedPacket* packets, const float* new_flow_counts,
                             std::span<const uint16_t> indexes);
+  template <TopDirection kDirection>
+  void add_to_sketch(const ParsedPacket* packets, const float* new_flow_counts,
+                     std::span<const uint16_t> indexes, WindowCounts& counts);
   void pin_addresses(WindowCounts& counts) const;
 
   AddressHasher hasher_;
+  std::minstd_rand random_;
+  std::array<size_t, kTopDirectionCount> next_admission_ranks_{};
   WindowHandler handle_window_;
   TopWindow first_open_window_;
   TopWindow first_flow_window_ = 0;

@@ -239,10 +239,10 @@ TEST_F(TopTest, TenMillionSpoofedFlowsPerSecondHideNoHeavyAddress) {
     const TopSummary summary =
         request_summary({.direction = direction, .min_rates = {5'000}, .limit = 1000});
     EXPECT_EQ(summary.rows.size(), kHeavyCount);
-    EXPECT_LT(summary.max_error_packets_per_second, 10'000);
+    EXPECT_LT(summary.max_error_packets_per_second, 4 * kPacketCount / 600);
     for (const TopRow& row : summary.rows) {
       EXPECT_LE(row.rates[kTopPackets], 10'000);
-      EXPECT_GE(row.rates[kTopPackets], 10'000 - summary.max_error_packets_per_second);
+      EXPECT_GE(row.rates[kTopPackets], 9'000);
     }
   }
   EXPECT_LT(reports[0].reports[0].size(), 12'000);
@@ -340,7 +340,7 @@ TEST_F(TopTest, LostMessagesNeverRaiseARateAndEveryShortfallIsNamed) {
 
 TEST_F(TopTest, MalformedReportCountsAsMissing) {
   pb::TopReport report;
-  report.mutable_destinations()->add_packet_counts(5);
+  report.mutable_destinations()->set_addresses(std::string(16, 1));  // It has no counts.
   reports = {{0, false, {SharedBytes(report.SerializeAsString())}},
              {1, false, {SharedBytes(std::string("\xff"))}}};
   EXPECT_EQ(summarize_top_reports(reports, {}, {}).missing_routers, (std::vector<RouterId>{0, 1}));

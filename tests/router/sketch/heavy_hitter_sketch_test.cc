@@ -85,6 +85,22 @@ TEST(HeavyHitterSketch, KeysWithOneHashDoNotShareAValue) {
   EXPECT_EQ(sketch.get_max_unlisted_weight(), 5);
 }
 
+TEST(AddressHasher, SpreadsConsecutiveAddressesUnderEverySeed) {
+  for (uint64_t seed = 0; seed < 200; ++seed) {
+    const AddressHasher hasher(seed);
+    for (const size_t last_byte : {3, 7, 15}) {
+      std::array<int, 256> bucket_sizes{};
+      IpAddress address{};
+      for (uint32_t number = 0; number < 1024; ++number) {
+        address[last_byte] = number % 256;
+        address[last_byte - 1] = number / 256;
+        ++bucket_sizes[hasher.hash_address(address, 6) % bucket_sizes.size()];
+      }
+      EXPECT_LE(std::ranges::max(bucket_sizes), 24) << seed << " " << last_byte;
+    }
+  }
+}
+
 TEST(HeavyHitterSketch, WeightsSaturate) {
   CountSketch sketch(8);
   add_count(sketch, 1, UINT32_MAX);

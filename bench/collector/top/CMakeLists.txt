@@ -1,0 +1,2 @@
+add_executable(top_benchmark top_benchmark.cc)
+target_link_libraries(top_benchmark PRIVATE flowstitch_collector_top flowstitch_router_top)
