@@ -7,6 +7,7 @@
 
 #include "collector/top/top_summary.h"
 #include "common/api/json_text.h"
+#include "common/base/concurrency_limiter.h"
 #include "common/base/sleep.h"
 #include "common/flow/address.h"
 
@@ -16,6 +17,7 @@ namespace {
 using TopJson = nlohmann::ordered_json;
 
 constexpr int64_t kMaxTopLimit = 10'000;
+constexpr int kMaxRunningSummaryCount = 3;
 constexpr std::array<std::string_view, kTopDirectionCount> kDirectionNames = {"destinations",
                                                                               "sources"};
 constexpr std::array<std::string_view, kTopMetricCount> kMetricNames = {"packets", "bits", "flows"};
@@ -26,6 +28,9 @@ struct TopSources {
   const Deployment& deployment;
   TopSubscriber& subscriber;
   std::function<int64_t()> get_time_us;
+  // Many clients must not take all cores from the uploads.
+  std::shared_ptr<ConcurrencyLimiter> limiter =
+      std::make_shared<ConcurrencyLimiter>(kMaxRunningSummaryCount);
 };
 
 std::string get_rate_name(size_t metric) {
@@ -143,7 +148,7 @@ ApiResponse serve_top(const TopSources& sources, const ApiRequest& request) {
   TopQuery query = parse_top_query(request);
   const std::optional<size_t> only_direction = parse_choice(request, "direction", kDirectionNames);
   const int64_t after_us = request.get_integer("after_us", 0, INT64_MAX).value_or(0);
-  const auto& [deployment, subscriber, get_time_us] = sources;
+  const auto& [deployment, subscriber, get_time_us, limiter] = sources;
   subscriber.register_request(get_time_us(), list_edge_routers(deployment, get_time_us()),
                               query.window_count);
   const TopWindowRange range =
@@ -152,6 +157,7 @@ ApiResponse serve_top(const TopSources& sources, const ApiRequest& request) {
     throw UnavailableError("this collector receives no messages from other nodes");
   }
   const std::vector<RouterTopReports> routers = subscriber.get_reports(get_time_us(), range);
+  const std::lock_guard slot(*limiter);
   std::vector<RouterId> late_routers;
   for (const RouterTopReports& router : routers) {
     if (router.is_late) late_routers.push_back(router.router);

@@ -68,9 +68,10 @@ void TopSubscriber::send_subscriptions(int64_t now_us) {
     has_new_pins_ = false;
     pins_sent_us_ = now_us;
   }
-  std::array<std::optional<Message>, 2> messages;  // Without and with a resend.
+  std::optional<Message> message;
   for (auto& [index, router] : routers_) {
-    // A silent router may have restarted, or have lost its subscription with a connection.
+    // A silent router may have restarted, or have lost its subscription with a connection. It is
+    // not asked to resend, because all routers seem silent to a collector that is overloaded.
     const bool is_silent = has_elapsed(now_us, router.arrival_us, kSilenceTimeoutUs);
     const bool is_due = has_elapsed(now_us, router.subscription_us,
                                     is_silent ? kSilenceTimeoutUs : kRenewalIntervalUs);
@@ -78,9 +79,7 @@ void TopSubscriber::send_subscriptions(int64_t now_us) {
     const NodeId node{Role::kRouter, index};
     if (transport_.get_peer_release(node) < Release::kVersion7) continue;
     router.subscription_us = now_us;
-    const bool asks_for_resend = is_resend || (is_silent && is_due);
-    std::optional<Message>& message = messages[asks_for_resend];
-    if (!message) message = make_subscription(asks_for_resend ? first_requested_window_ : 0);
+    if (!message) message = make_subscription(is_resend ? first_requested_window_ : 0);
     transport_.send_message(node, *message);
   }
 }
