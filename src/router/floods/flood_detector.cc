@@ -68,7 +68,11 @@ void FloodDetector::start_epoch(int64_t start_us, uint32_t record_budget) {
   floods_.clear();
   matcher_.remove_prefixes(kFloodIndexes);
   for (const TrackedPrefix& tracked : listed) {
-    if (tracked.rate >= get_min_rate() / 2) list_flood(tracked.flood, tracked.rate);
+    if (tracked.rate >= get_min_rate() / 2) {
+      list_flood(tracked.flood, tracked.rate);
+    } else {
+      history_.restore_usual_rate(tracked.flood);
+    }
   }
 }
 

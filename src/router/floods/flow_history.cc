@@ -27,6 +27,16 @@ void FlowHistory::add_flow(const SampledFlow& flow) {
   if (flows_.size() == kCapacity) halve_sample();
 }
 
+void FlowHistory::restore_usual_rate(const Flood& flood) {
+  if (duration_ == 0) return;
+  const FloodPrefix& prefix = flood.prefix;
+  const double missing_rate = flood.usual_flow_count - estimate_prefix_rate(prefix);
+  if (missing_rate <= 0) return;
+  SampledFlow flow{{.ip_version = prefix.ip_version}, static_cast<float>(missing_rate * duration_)};
+  (prefix.is_source ? flow.key.src_addr : flow.key.dst_addr) = prefix.address;
+  add_flow(flow);
+}
+
 void FlowHistory::halve_sample() {
   double total_weight = 0;
   for (const SampledFlow& flow : flows_) total_weight += flow.weight;

@@ -25,6 +25,8 @@ class FlowHistory {
   void add_flow(const SampledFlow& flow);
   // The flows of `floods` were withheld in that time, so their prefixes keep their rates.
   void add_duration(double duration, std::span<const Flood> floods);
+  // For a flood that an earlier process found, whose usual flows this history has never had.
+  void restore_usual_rate(const Flood& flood);
 
   double get_duration() const { return duration_; }
   // The rate that may lack a sampled flow.

@@ -40,6 +40,12 @@ struct nlohmann::adl_serializer<std::vector<flowstitch::testbed::ObservedReport:
   }
 };
 
+namespace flowstitch {
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FloodPrefix, address, length, ip_version, is_source)
+
+}  // namespace flowstitch
+
 namespace flowstitch::testbed {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(TimeSpan, begin_us, end_us)
@@ -48,12 +54,12 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(CoverageFigures, min_coverage, min_listed_cov
                                    measured_flow_coverage_interval, byte_coverage)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedReport::Gap, router, reason, refused_flow_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedReport, revision, received_us, is_final,
-                                   is_history_complete, path_count, figures, gaps, listing, claims,
-                                   routed_intervals, unexplained_path_count)
+                                   is_history_complete, path_count, figures, gaps, flood_prefixes,
+                                   listing, claims, routed_intervals, unexplained_path_count)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(PhaseTimes, p50_seconds, p90_seconds, max_seconds, slowest_node,
                                    node_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedEpoch, reports, queryable_us, min_steady_coverage,
-                                   record_counts, timeline)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedEpoch, reports, report_without_floods, queryable_us,
+                                   min_steady_coverage, record_counts, timeline)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(ObservedVersion, link_event_count, cause, send_us, timeline_json,
                                    fenced_routers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(SavedBatchId, epoch_index, router, name)

@@ -83,7 +83,15 @@ OrderedJson describe_figures(const ObservedEpoch& epoch) {
   static const CoverageFigures kNoFigures;
   const CoverageFigures& figures =
       epoch.reports.empty() ? kNoFigures : epoch.reports.back().figures;
+  const CoverageFigures& others =
+      epoch.report_without_floods ? epoch.report_without_floods->figures : figures;
+  std::vector<std::string> floods;
+  if (!epoch.reports.empty())
+    std::ranges::transform(epoch.reports.back().flood_prefixes, std::back_inserter(floods),
+                           format_prefix_filter);
   return {
+      {"flood_filters", floods},
+      {"min_listed_coverage_without_floods", convert_to_json(others.min_listed_coverage)},
       {"min_coverage", convert_to_json(figures.min_coverage)},
       {"min_listed_coverage", convert_to_json(figures.min_listed_coverage)},
       {"min_steady_coverage", convert_to_json(epoch.min_steady_coverage)},

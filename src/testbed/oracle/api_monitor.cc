@@ -24,6 +24,13 @@ constexpr uint64_t kMaxFullListingPathCount = 100'000;
 constexpr std::array<size_t, 2> kWorstPathLimits = {1000, 100'000};
 constexpr int64_t kByteCoverageTimeoutUs = 2 * kSecondUs;  // For all epochs together.
 
+void subtract_start_time(int64_t start_us, ObservedReport& report) {
+  report.received_us -= start_us;
+  for (std::vector<TimeSpan>& intervals : report.routed_intervals) {
+    for (TimeSpan& span : intervals) span = {span.begin_us - start_us, span.end_us - start_us};
+  }
+}
+
 }  // namespace
 
 ApiMonitor::ApiMonitor(const Scenario& scenario, const Deployment& deployment, int64_t start_us,
@@ -137,10 +144,7 @@ void ApiMonitor::read_report(ResultClient& client, size_t collector_index, size_
     if (is_expired) view.next_poll_us = INT64_MAX;
     return;
   }
-  report->received_us -= start_us_;
-  for (std::vector<TimeSpan>& intervals : report->routed_intervals) {
-    for (TimeSpan& span : intervals) span = {span.begin_us - start_us_, span.end_us - start_us_};
-  }
+  subtract_start_time(start_us_, *report);
   view.revision = report->revision;
   if (report->is_final) {
     view.next_poll_us =
@@ -173,6 +177,11 @@ void ApiMonitor::read_final_report(ResultClient& client, size_t collector_index,
   const auto report =
       std::ranges::find(reports, epoch.views[collector_index].revision, &ObservedReport::revision);
   if (reports.end() - report > 1) reports.emplace_back(*report).received_us = get_time_us();
+  if (reports.empty() || reports.back().flood_prefixes.empty()) return;
+  std::optional<ObservedReport>& others = epoch.observed.report_without_floods;
+  others = client.read_paths_without_floods(deployment_.timing.get_epoch(start_us_) + epoch_index,
+                                            egress_samples_[epoch_index].get_routers());
+  if (others) subtract_start_time(start_us_, *others);
 }
 
 uint16_t ApiMonitor::get_leader_index() const {

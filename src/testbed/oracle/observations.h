@@ -11,6 +11,7 @@
 #include <tuple>
 #include <vector>
 
+#include "common/flow/flood_prefix.h"
 #include "testbed/scenario/scenario.h"
 
 namespace flowstitch::testbed {
@@ -50,6 +51,7 @@ struct ObservedReport {
   uint64_t path_count = 0;
   CoverageFigures figures;
   std::vector<Gap> gaps;
+  std::vector<FloodPrefix> flood_prefixes;
   Listing listing = Listing::kNone;
   std::vector<Claim> claims;                            // Ascending by path_hash.
   std::vector<std::vector<TimeSpan>> routed_intervals;  // The distinct `routed_intervals_us`.
@@ -72,6 +74,8 @@ using EpochTimeline = std::map<std::string, PhaseTimes>;  // By the name of the 
 
 struct ObservedEpoch {
   std::vector<ObservedReport> reports;  // Distinct, in order of receipt.
+  // If the last one has flood prefixes: its paths, bounds and refusals for the flows outside them.
+  std::optional<ObservedReport> report_without_floods;
   std::optional<int64_t> queryable_us;  // The first answer to a query after a complete report.
   // The last report's least bound among the paths that were routed for the whole epoch.
   std::optional<double> min_steady_coverage;

@@ -101,14 +101,22 @@ void count_true_flows(const GroundTruth& truth, size_t epoch_index, FlowSample p
   });
 }
 
-// Groups the sample's counted flows to `egresses`. `missing_flow_ids` must be ascending.
+// Groups the sample's counted flows to `egresses`, except those of `floods`. `missing_flow_ids`
+// must be ascending.
 std::vector<PathTally> tally_paths(const GroundTruth& truth, size_t epoch_index, FlowSample sample,
                                    const EgressSample& egresses,
-                                   std::span<const uint64_t> missing_flow_ids) {
+                                   std::span<const uint64_t> missing_flow_ids,
+                                   std::span<const FloodPrefix> floods = {}) {
   absl::flat_hash_map<uint64_t, PathTally> tallies_by_hash;
   truth.get_traffic().visit_flows(epoch_index, sample, [&](uint64_t flow_id) {
     const TrafficFlow flow = truth.get_traffic().get_flow(flow_id);
     if (!egresses.contains(flow.selector.target)) return;
+    if (!floods.empty()) {
+      const FlowKey key = truth.get_traffic().get_key(flow_id);
+      if (std::ranges::any_of(floods,
+                              [&](const FloodPrefix& flood) { return flood.matches_flow(key); }))
+        return;
+    }
     const Counters counters = truth.count_packets(flow, epoch_index);
     if (counters.packets == 0 || !truth.is_counted(counters, epoch_index)) return;
     const bool is_missing = std::ranges::binary_search(missing_flow_ids, flow_id);
@@ -177,6 +185,22 @@ void check_record_counts(const Scenario& scenario, const Observations& observati
   }
 }
 
+// The bounds and refusals without floods are held to the same checks, for the flows of `tallies`.
+void check_report_without_floods(const GroundTruth& truth, size_t epoch_index,
+                                 const ObservedEpoch& observed, std::span<const PathTally> tallies,
+                                 const OracleOptions& options, Violations& violations) {
+  EpochVerdict verdict{.sample_divisor = options.sample_divisor};
+  for (const PathTally& tally : tallies) {
+    verdict.true_flow_count += tally.flow_count;
+    verdict.missing_flow_count += tally.missing_count;
+  }
+  std::vector<ObservedReport> reports = observed.reports;  // They must meet the deadline.
+  reports.push_back(*observed.report_without_floods);
+  Violations found("without floods, ");
+  check_reports(truth, epoch_index, reports, tallies, options.shard_count, verdict, found);
+  for (const std::string& message : found.get_messages()) violations.add_violation("{}", message);
+}
+
 void check_epoch(const GroundTruth& truth, const Observations& observations,
                  std::span<const PartResult> parts, const OracleOptions& options,
                  size_t epoch_index, EpochVerdict& verdict, Violations& violations) {
@@ -202,6 +226,12 @@ void check_epoch(const GroundTruth& truth, const Observations& observations,
       tally_paths(truth, epoch_index, sample, egresses, missing_flow_ids);
   check_reports(truth, epoch_index, observed.reports, tallies, options.shard_count, verdict,
                 violations);
+  if (const auto& others = observed.report_without_floods) {
+    check_report_without_floods(
+        truth, epoch_index, observed,
+        tally_paths(truth, epoch_index, sample, egresses, missing_flow_ids, others->flood_prefixes),
+        options, violations);
+  }
   if (!options.computes_table_space) return;
   if (!egresses.get_routers().empty()) {
     tallies = tally_paths(truth, epoch_index, sample, EgressSample(scenario, 0, epoch_index), {});

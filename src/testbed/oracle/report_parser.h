@@ -6,6 +6,7 @@
 #include <unordered_map>
 
 #include "common/base/error.h"
+#include "common/flow/address.h"
 #include "testbed/oracle/observations.h"
 #include "testbed/traffic/ground_truth.h"
 
@@ -14,8 +15,9 @@ namespace flowstitch::testbed {
 // Parses a report as it arrives. Its first line is the summary, and each further line is a path.
 class ReportParser {
  public:
-  explicit ReportParser(const std::vector<std::string>& router_names, PathVisitor visit_path = {})
-      : visit_path_(std::move(visit_path)) {
+  explicit ReportParser(const std::vector<std::string>& router_names, PathVisitor visit_path = {},
+                        bool omits_floods = false)
+      : visit_path_(std::move(visit_path)), omits_floods_(omits_floods) {
     for (const std::string& name : router_names) router_ids_.emplace(name, router_ids_.size());
   }
 
@@ -77,12 +79,31 @@ class ReportParser {
         summary.at("is_history_complete") == true ||
         (unlisted_traffic.is_object() && unlisted_traffic.at("is_feed_complete") == true);
     report_.path_count = summary.at("path_count");
-    report_.figures = parse_figures(summary);
+    report_.figures = parse_figures(omits_floods_ ? summary.at("without_floods") : summary);
     for (const Json& gap : summary.at("gaps")) {
       const Json& name = gap.at("router");
       const RouterId router = name.is_null() ? kNoRouter : find_router(name.get<std::string>());
       report_.gaps.push_back({router, gap.at("reason"), gap.at("refused_flow_count")});
       gap_routers_[router] = true;
+    }
+    for (const Json& flood : summary.value("flood_prefixes", Json::array())) parse_flood(flood);
+  }
+
+  void parse_flood(const Json& flood) {
+    const std::string text = flood.at("prefix");
+    const size_t slash = text.find('/');
+    const std::optional<ParsedIpAddress> address = parse_ip_address(text.substr(0, slash));
+    if (!address) throw Error("a report names the flood prefix {}", text);
+    report_.flood_prefixes.push_back({address->address,
+                                      static_cast<uint8_t>(std::stoi(text.substr(slash + 1))),
+                                      address->ip_version, flood.at("side") == "src"});
+    if (!omits_floods_) return;
+    // Only the sum over the gaps is checked.
+    uint64_t refused_count = flood.at("refused_flow_count");
+    for (ObservedReport::Gap& gap : report_.gaps) {
+      const uint64_t count = std::min(gap.refused_flow_count, refused_count);
+      gap.refused_flow_count -= count;
+      refused_count -= count;
     }
   }
 
@@ -138,6 +159,7 @@ class ReportParser {
   std::map<std::string, uint32_t, std::less<>> intervals_indexes_;
   std::vector<bool> gap_routers_ = std::vector<bool>(kNoRouter + 1);
   PathVisitor visit_path_;
+  bool omits_floods_;
   std::vector<RouterId> path_;
   std::string pending_text_;
   ObservedReport report_;

@@ -14,6 +14,7 @@ using Json = nlohmann::json;
 using Listing = ObservedReport::Listing;
 
 constexpr const char* kSearchedAddress = "192.0.2.1";
+const HttpParameters::value_type kWithoutFloods = {"without_floods", "true"};
 
 void append_paths(ObservedReport& report, const ObservedReport& part) {
   for (ObservedReport::Claim claim : part.claims) {
@@ -57,7 +58,8 @@ std::optional<ObservedReport> ResultClient::request_report(Epoch epoch, HttpPara
   std::optional<ReportParser> parser;
   std::string json;
   try_get_body("/v1/report", parameters, [&](std::string_view bytes) {
-    if (!parser) parser.emplace(router_names_, visit_path);
+    if (!parser)
+      parser.emplace(router_names_, visit_path, std::ranges::count(parameters, kWithoutFloods) > 0);
     parser->add_bytes(bytes);
     if (keeps_json) json += bytes;
   });
@@ -80,13 +82,16 @@ std::optional<ObservedReport> ResultClient::read_report(Epoch epoch, Listing lis
 }
 
 std::optional<ObservedReport> ResultClient::read_egress_paths(Epoch epoch,
-                                                              std::span<const RouterId> egresses) {
+                                                              std::span<const RouterId> egresses,
+                                                              const HttpParameters& parameters) {
   ObservedReport report;
   for (size_t index = 0, listed_count = 0; listed_count < egresses.size();
        ++index, ++listed_count) {
     const std::string& name = router_names_[egresses[index % egresses.size()]];
+    HttpParameters part_parameters = parameters;
+    part_parameters.emplace_back("egress", name);
     std::optional<ObservedReport> part =
-        request_report(epoch, {{"egress", name}}, /*keeps_json=*/false, {});
+        request_report(epoch, std::move(part_parameters), /*keeps_json=*/false, {});
     if (!part) return std::nullopt;
     if (index > 0 && part->revision == report.revision) {
       append_paths(report, *part);
@@ -97,6 +102,15 @@ std::optional<ObservedReport> ResultClient::read_egress_paths(Epoch epoch,
   }
   std::ranges::sort(report.claims, {}, &ObservedReport::Claim::path_hash);
   report.listing = Listing::kAllPaths;
+  return report;
+}
+
+std::optional<ObservedReport> ResultClient::read_paths_without_floods(
+    Epoch epoch, std::span<const RouterId> egresses) {
+  if (!egresses.empty()) return read_egress_paths(epoch, egresses, {kWithoutFloods});
+  std::optional<ObservedReport> report =
+      request_report(epoch, {kWithoutFloods}, /*keeps_json=*/false, {});
+  if (report) report->listing = Listing::kAllPaths;
   return report;
 }
 

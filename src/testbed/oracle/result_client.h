@@ -27,7 +27,11 @@ class ResultClient {
   std::optional<ObservedReport> read_report(Epoch epoch, ObservedReport::Listing listing,
                                             bool keeps_json, const PathVisitor& visit_path = {});
   // Lists all paths that end at one of `egresses`, from one revision.
-  std::optional<ObservedReport> read_egress_paths(Epoch epoch, std::span<const RouterId> egresses);
+  std::optional<ObservedReport> read_egress_paths(Epoch epoch, std::span<const RouterId> egresses,
+                                                  const HttpParameters& parameters = {});
+  // The same, or all paths if `egresses` is empty, for the flows outside the flood prefixes.
+  std::optional<ObservedReport> read_paths_without_floods(Epoch epoch,
+                                                          std::span<const RouterId> egresses);
   // Lists up to `limit` incomplete paths, ascending by coverage.
   std::optional<ObservedReport> read_worst_paths(Epoch epoch, size_t limit,
                                                  const PathVisitor& visit_path);
