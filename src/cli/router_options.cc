@@ -16,6 +16,8 @@ void add_role_options(CLI::App& command, router::RouterNodeOptions& options) {
                   "Share of a full table that keeps the largest flows instead of shedding them")
       ->check(CLI::Range(0.0, 0.5))
       ->capture_default_str();
+  command.add_flag("!--no-standby", options.holds_standby,
+                   "Hold no standby entries; saves CPU time, but misses more flows in surges");
   command
       .add_option("--memory-directory", options.memory_directory,
                   "Directory on a tmpfs that keeps the open epoch through a crash")

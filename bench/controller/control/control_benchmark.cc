@@ -1,7 +1,7 @@
-// Runs a production controller against model tables in simulated time, on the flows, forwarding,
+// Runs a production controller and the routers' tables in simulated time, on the flows, forwarding,
 // link events and surges of a scenario. Node faults are ignored. Prints one CSV row per epoch.
 //
-// Usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [cap-0] [parallel] [offline]
+// Usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [cap-0] [no-standby] [parallel] [offline]
 //
 // `offline` prints the missing share of the offline plan instead, which is the reference for
 // regret. `parallel` gives the planner 8 threads. Standard error gets the log and the delays.
@@ -98,7 +98,7 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
                           .record_budgets = scenario.record_budgets,
                           .edge_routers = list_edge_routers(scenario.demands),
                           .planner = parse_options(flags),
-                          .cuts_over_at_epoch_boundaries = flags.contains("boundary")};
+                          .cuts_over_at_epoch_boundaries = flags.contains("boundary"), .uses_standby = !flags.contains("no-standby")};
   if (get_report_interval_us(config.timing) % kMillisecondUs != 0) {
     throw InputError(
         "the model needs a report interval of whole milliseconds, not {} us; change epoch_seconds",
@@ -115,7 +115,7 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
                         .load_source = &network});
   fmt::print(
       "missing_share,extra_record_share,ingress_only_missing_share,version,planned_min_coverage,"
-      "unowned_share,free_slot_share,duplicate_slot_share,min_steady_coverage\n");
+      "free_slot_share,duplicate_slot_share,min_steady_coverage\n");
   size_t change_count = 0;
   for (int64_t time_us = 0; time_us < scenario.get_duration_us();) {
     while (change_count < scenario.link_changes.size() &&
@@ -126,9 +126,9 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
     if (time_us % scenario.epoch_us != 0) continue;
     const EpochResult& result = network.get_results().at(time_us / scenario.epoch_us - 1);
     const pb::VersionInfo newest = *cluster.get_status().versions().rbegin();
-    fmt::print("{:.6f},{:.4f},{:.6f},{},{:.4f},{:.6f},{:.6f},{:.6f},{:.4f}\n", result.missing_share,
+    fmt::print("{:.6f},{:.4f},{:.6f},{},{:.4f},{:.6f},{:.6f},{:.4f}\n", result.missing_share,
                result.extra_record_share, result.ingress_only_missing_share, newest.version(),
-               newest.min_coverage(), result.unowned_share, result.free_slot_share,
+               newest.min_coverage(), result.free_slot_share,
                result.duplicate_slot_share, result.min_steady_coverage);
     fflush(stdout);
   }
@@ -148,7 +148,7 @@ int main(int argument_count, char** arguments) {
   if (argument_count < 2) {
     fmt::print(stderr,
                "usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [cap-0] "
-               "[parallel] [offline]\n");
+               "[no-standby] [parallel] [offline]\n");
     return 2;
   }
   try {

@@ -2,10 +2,8 @@
 
 #include <algorithm>
 #include <numeric>
-#include <utility>
 
 #include "bench/controller/control/steady_coverage.h"
-#include "testbed/scenario/random.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -22,45 +20,23 @@ FlowNetwork::FlowNetwork(const testbed::Scenario& scenario, int64_t start_us)
       routes_(scenario),
       forwarding_(scenario, routes_) {
   for (const uint32_t budget : scenario.record_budgets)
-    tables_.emplace_back(scenario.get_timing(), budget);
+    tables_.emplace_back(scenario.get_timing(), budget, scenario.epoch_us * (start_us / scenario.epoch_us - 1));
   open_epoch();
 }
 
 void FlowNetwork::open_epoch() {
   const size_t epoch_index = results_.size();
-  std::vector<Flow> previous_flows = std::exchange(flows_, {});
-  auto previous = previous_flows.begin();
+  flows_.clear();
   visit_epoch_flows(model_, epoch_index, [&](const auto& cohort, uint64_t flow_id) {
     const auto flow_index = static_cast<uint32_t>(flows_.size());
     flows_.push_back({flow_id, model_.select_route(cohort, flow_id)});
-    while (previous != previous_flows.end() && previous->id < flow_id) ++previous;
-    if (previous != previous_flows.end() && previous->id == flow_id) {
-      flows_.back().previous_routers = std::move(previous->routers);
-    }
     const testbed::PacketTrain train = model_.make_train(cohort, flow_id, epoch_index);
-    const uint64_t hash = testbed::derive_random(scenario_.seed, flow_id);
     const uint32_t packet_count = std::min(train.packet_count, kMaxModelPacketCount);
     for (uint32_t index = 0; index < packet_count; ++index) {
-      packets_.push_back({start_us_ + train.get_time_us(index * train.packet_count / packet_count),
-                          flow_index, static_cast<uint32_t>(hash),
-                          static_cast<uint32_t>(hash >> 32)});
+      packets_.push_back({start_us_ + train.get_time_us(index * train.packet_count / packet_count), flow_index});
     }
   });
   std::ranges::sort(packets_, std::greater{}, &ModelPacket::time_us);
-}
-
-void FlowNetwork::forward_packet(const ModelPacket& packet) {
-  Flow& flow = flows_[packet.flow_index];
-  forwarding_.trace_packet(flow.selector, packet.time_us - start_us_, hops_);
-  flow.routers.reserve(hops_.size());
-  for (const testbed::PacketHop& hop : hops_) {
-    const auto [previous, router, next] = hop.context;
-    const bool is_first = std::ranges::find(flow.routers, router) == flow.routers.end();
-    if (is_first) flow.routers.push_back(router);
-    flow.is_offered |= tables_[router].add_packet(
-        packet, pack_hops(previous, next), is_first,
-        is_first && std::ranges::count(flow.previous_routers, router) == 0);
-  }
 }
 
 void FlowNetwork::close_epoch() {
@@ -76,16 +52,16 @@ void FlowNetwork::close_epoch() {
   // Of a flow's records, those in full tables count as the duplicates.
   std::vector<RouterId> routers(tables_.size());
   std::iota(routers.begin(), routers.end(), 0);
-  std::ranges::partition(routers,
-                         [&](RouterId router) { return !tables_[router].has_overflowed(); });
+  std::ranges::partition(routers, [&](RouterId router) { return !tables_[router].get_closed_table().has_refused; });
   for (const RouterId router : routers) {
+    const ClosedTable& table = tables_[router].get_closed_table();
     const double budget = scenario_.record_budgets[router];
-    const double full_slot_share = tables_[router].has_overflowed() ? flow_share : 0;
-    const std::vector<uint32_t> flow_indexes = tables_[router].close_epoch();
-    result.free_slot_share += full_slot_share * (budget - static_cast<double>(flow_indexes.size()));
+    const double full_slot_share = table.has_refused ? flow_share : 0;
+    result.free_slot_share += full_slot_share * (budget - static_cast<double>(table.flow_ids.size()));
     result.ingress_only_missing_share +=
         flow_share * std::max(ingress_counts[router] - budget, 0.0);
-    for (const uint32_t flow_index : flow_indexes) {
+    for (const uint64_t flow_id : table.flow_ids) {
+      const auto flow_index = std::ranges::lower_bound(flows_, flow_id, {}, &Flow::id) - flows_.begin();
       if (is_recorded[flow_index]) {
         result.extra_record_share += flow_share;
         result.duplicate_slot_share += full_slot_share;
@@ -93,20 +69,21 @@ void FlowNetwork::close_epoch() {
       is_recorded[flow_index] = true;
     }
   }
-  for (size_t index = 0; index < flows_.size(); ++index) {
-    if (!is_recorded[index]) result.missing_share += flow_share;
-    if (!flows_[index].is_offered) result.unowned_share += flow_share;
-  }
+  fprintf(stderr, "EPOCH END %zu\n", epoch_index);  // DEBUG
+  result.missing_share = flow_share * static_cast<double>(std::ranges::count(is_recorded, false));
 }
 
 void FlowNetwork::advance_time(int64_t now_us) {
   now_us_ = now_us;
-  if (results_.size() == scenario_.epoch_count) return;
   for (; !packets_.empty() && packets_.back().time_us < now_us; packets_.pop_back()) {
-    forward_packet(packets_.back());
+    const auto [time_us, flow_index] = packets_.back();
+    forwarding_.trace_packet(flows_[flow_index].selector, time_us - start_us_, hops_);
+    for (const testbed::PacketHop& hop : hops_)
+      tables_[hop.context.router].add_packet(time_us, flows_[flow_index].id, hop.context);
   }
-  for (ModelTable& table : tables_) table.start_due_versions(now_us);
-  if (now_us - start_us_ < scenario_.get_epoch_span(results_.size()).end_us) return;
+  for (ModelTable& table : tables_) table.process_packets(now_us);
+  if (results_.size() == scenario_.epoch_count ||
+      now_us - start_us_ < scenario_.get_epoch_span(results_.size()).end_us) return;
   close_epoch();
   if (results_.size() < scenario_.epoch_count) open_epoch();
 }

@@ -1,6 +1,7 @@
 // The testbed's flows and forwarding, applied to model tables in simulated time.
 #pragma once
 
+#include <deque>
 #include <vector>
 
 #include "bench/controller/control/model_table.h"
@@ -15,8 +16,7 @@ struct EpochResult {
   double missing_share = 0;
   double extra_record_share = 0;
   double ingress_only_missing_share = 0;
-  double unowned_share = 0;  // The missing flows that no table was offered.
-  // Of the tables that were full at some time, the slots that end free or with a duplicate.
+  // Of the tables that refused flows, the slots that end free or with a duplicate.
   double free_slot_share = 0;
   double duplicate_slot_share = 0;
   double min_steady_coverage = 0;  // A share of the hash space.
@@ -42,9 +42,7 @@ class FlowNetwork : public LoadSource {
   void accept_assignment(RouterId router, const pb::Assignment& assignment) override {
     tables_[router].accept_assignment(now_us_, assignment);
   }
-  pb::RouterLoad make_load(RouterId router) const override {
-    return tables_[router].make_load(now_us_);
-  }
+  pb::RouterLoad make_load(RouterId router) const override { return tables_[router].make_load(); }
 
   const std::vector<EpochResult>& get_results() const { return results_; }
 
@@ -52,14 +50,14 @@ class FlowNetwork : public LoadSource {
   struct Flow {
     uint64_t id = 0;
     testbed::RouteSelector selector;
-    bool is_offered = false;
-    std::vector<RouterId> routers;           // That have seen it in the open epoch.
-    std::vector<RouterId> previous_routers;  // The same for the preceding epoch.
+  };
+  struct ModelPacket {
+    int64_t time_us = 0;
+    uint32_t flow_index = 0;  // Into flows_.
   };
 
   void open_epoch();
   void close_epoch();
-  void forward_packet(const ModelPacket& packet);
 
   const testbed::Scenario& scenario_;
   int64_t start_us_;
@@ -67,8 +65,8 @@ class FlowNetwork : public LoadSource {
   testbed::FlowModel model_;
   testbed::RouteTimeline routes_;
   testbed::Forwarding forwarding_;
-  std::vector<ModelTable> tables_;
-  std::vector<Flow> flows_;
+  std::deque<ModelTable> tables_;
+  std::vector<Flow> flows_;  // Ascending by id.
   std::vector<ModelPacket> packets_;  // The rest of the open epoch, by descending time.
   std::vector<testbed::PacketHop> hops_;
   std::vector<EpochResult> results_;

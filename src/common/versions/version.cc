@@ -128,6 +128,7 @@ pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterI
     ranges.set_version(version->get_number());
     ranges.set_cutover_us(version->get_info().cutover_us());
     ranges.set_next_key_version(version->get_info().next_key_version());
+    ranges.set_grant_from_us(version->get_info().grant_from_us());
     if (version->get_number() > acknowledged_version) {
       *ranges.mutable_ranges() = version->get_table(router);
     }

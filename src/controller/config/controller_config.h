@@ -31,6 +31,8 @@ struct ControllerConfig {
   // flow a second time. Off because a surge then overflows tables for the rest of its epoch. Turn
   // it on to miss fewer bytes with ample budgets. See journal/version-timing.md.
   bool cuts_over_at_epoch_boundaries = false;
+  // Routers hold standby entries, which versions grant retroactively. See journal/standby.md.
+  bool uses_standby = true;
 
   RouterId get_router_count() const { return static_cast<RouterId>(record_budgets.size()); }
 

@@ -96,7 +96,51 @@ class TableForecaster {
     return std::move(forecast_);
   }
 
+  bool has_holdings() const {
+    const auto has_any = [](const TableState& table) { return !table.holdings.empty(); };
+    const auto lacks_all = [this](const TableState& table) { return table.lacks_holdings && is_open(table); };
+    return TUNE("F", 1) && std::ranges::any_of(input_.tables, has_any) && std::ranges::none_of(input_.tables, lacks_all);
+  }
+
+  // A table can erase every range that it loses, so nothing is committed.
+  Forecast build_standby_forecast() {
+    const FirstArrivals whole = compute_first_arrivals({}, {0, 2});
+    const FirstArrivals gained = compute_first_arrivals({now_, deactivation_}, {now_, 2});
+    std::vector<FirstArrivals> unreported;  // By router.
+    for (const TableState& table : input_.tables) {
+      const bool is_exhausted = is_open(table) && table.retained_share == 0;
+      forecast_.committed_counts.push_back({is_exhausted ? table.record_budget : 0.0});
+      unreported.push_back(compute_first_arrivals({}, {get_report_time(table), 1}));
+    }
+    double future_count = 1;
+    double open_count = 1;
+    for (const TrafficEstimate& traffic : input_.traffic) {
+      const ReportedHolding holding = find_holding(traffic.context);
+      const double unreported_count = count_for_former_owner(unreported[traffic.context.router], traffic).open;
+      const EpochCounts counts{holding.open_flow_count + unreported_count, count_for_new_owner(whole, traffic).next};
+      forecast_.contexts.push_back({counts});
+      forecast_.holdings.push_back({SliceMask(holding.slices),
+                                    std::max(counts.open - count_for_new_owner(gained, traffic).open, 0.0),
+                                    holding.unheld_time_share});
+      future_count += unreported_count;
+      open_count += counts.open;
+    }
+    forecast_.uncertain_share = future_count / open_count;
+    return std::move(forecast_);
+  }
+
  private:
+  // Each epoch begins with all slices as standby.
+  ReportedHolding find_holding(const Context& context) const {
+    const TableState& table = input_.tables[context.router];
+    const uint32_t hops = pack_hops(context.previous, context.next);
+    const auto entry = std::ranges::lower_bound(table.holdings, hops, {}, &ReportedHolding::hops);
+    if (is_open(table) && entry != table.holdings.end() && entry->hops == hops) return *entry;
+    ReportedHolding holding;
+    holding.slices.fill(UINT64_MAX);
+    return holding;
+  }
+
   double convert_time(int64_t time_us) const {
     const Timing& timing = input_.timing;
     return static_cast<double>(time_us - timing.get_start_us(timing.get_epoch(input_.now_us))) /
@@ -180,6 +224,18 @@ class TableForecaster {
 
 }  // namespace
 
+TableState read_table_state(const pb::RouterLoad& load) {
+  TableState table{load.time_us(), load.record_count(), load.record_budget(), load.retained_share()};
+  table.lacks_holdings = !has_held_slices(load);
+  for (int index = 0; !table.lacks_holdings && index < load.hops_size(); ++index) {
+    const float share = load.unheld_time_shares(index);
+    table.holdings.push_back({load.hops(index), load.open_flow_counts(index),
+                              share >= 0 && share < 1 ? share : 1, read_held_slices(load, index)});
+  }
+  std::ranges::sort(table.holdings, {}, &ReportedHolding::hops);
+  return table;
+}
+
 RangeAssignment unite_assignments(const RangeAssignment& left, const RangeAssignment& right) {
   RangeAssignment united;
   united.reserve(left.size());
@@ -194,7 +250,8 @@ RangeAssignment unite_assignments(const RangeAssignment& left, const RangeAssign
 }
 
 Forecast forecast_tables(const ForecastInput& input) {
-  return TableForecaster(input).build_forecast();
+  TableForecaster forecaster(input);
+  return forecaster.has_holdings() ? forecaster.build_standby_forecast() : forecaster.build_forecast();
 }
 
 }  // namespace flowstitch::controller

@@ -4,10 +4,19 @@
 #include <span>
 #include <vector>
 
+#include "common/protocol/held_slices.h"
 #include "controller/estimation/load_estimator.h"
 #include "controller/planner/forecast.h"
 
 namespace flowstitch::controller {
+
+// The fields of a load report on one context's held ranges.
+struct ReportedHolding {
+  uint32_t hops = 0;
+  uint32_t open_flow_count = 0;
+  float unheld_time_share = 1;
+  HeldSlices slices{};
+};
 
 // A router's table at its last report.
 struct TableState {
@@ -15,7 +24,12 @@ struct TableState {
   uint32_t record_count = 0;
   uint32_t record_budget = 0;
   double retained_share = 1;
+  std::vector<ReportedHolding> holdings;  // Ascending by hops.
+  // It has traffic, but no holdings: it has no version with standby, or is of release 0.6.0.
+  bool lacks_holdings = false;
 };
+
+TableState read_table_state(const pb::RouterLoad& load);
 
 // The shares of the hash space that a context gains and loses against the preceding version.
 struct RangeChange {
@@ -44,7 +58,7 @@ struct ForecastInput {
 };
 
 // Assumes that rates stay as they are. Forecast::contexts has one entry for each of
-// `input.traffic`.
+// `input.traffic`. It counts on standby if all routers that have reported in the open epoch state their holdings.
 Forecast forecast_tables(const ForecastInput& input);
 
 }  // namespace flowstitch::controller

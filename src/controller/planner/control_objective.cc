@@ -20,6 +20,7 @@ ControlObjective::ControlObjective(const PlanningProblem& problem, const Forecas
       paths_(paths),
       costs_(make_forecast_cost_model(problem, forecast)),
       held_ranges_(index_ranges(problem.graph, held)),
+      active_masks_(round_to_slices(held_ranges_, problem.graph.get_threads())),
       unplanned_flow_share_(forecast.rerouted_flow_share) {
   for (const auto& [context, flow_count] : problem.input.loads) {
     if (context.previous == kNoRouter || problem.graph.find_context(context) < model_counts.size())
@@ -35,10 +36,15 @@ ControlObjective::ControlObjective(const PlanningProblem& problem, const Forecas
 }
 
 TableLoad ControlObjective::compute_context_load(ContextId id, double width,
-                                                 double moved_width) const {
+double moved_width, double unheld_count) const {
   const ContextForecast& forecast = costs_.contexts[id];
-  return {forecast.remaining_counts * width + forecast.move_counts * moved_width,
-          remaining_shares_ * (id < model_counts_.size() ? model_counts_[id] * width : 0)};
+  TableLoad load{forecast.remaining_counts * width + forecast.move_counts * moved_width};
+  load.record_counts.open -= unheld_count;
+  if (id < model_counts_.size()) {
+    load.flow_counts = remaining_shares_ * (model_counts_[id] * width);
+    load.flow_counts.open -= kUnheldFlowCost * unheld_count;
+  }
+  return load;
 }
 
 double ControlObjective::compute_retained_count(RouterId router, const TableLoad& load) const {
@@ -129,6 +135,7 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges,
   assessment.needs_repair = is_overlapping && !problem_.options.allow_overlap;
   const double flow_unit = 1 / std::max(flow_count_, 1.0);
 
+  const SliceMasks masks = round_to_slices(ranges, problem_.graph.get_threads());
   std::vector<TableLoad> loads(problem_.graph.get_router_count());
   for (ContextId id = 0; id < ranges.size(); ++id) {
     if (ranges[id].empty()) continue;
@@ -136,11 +143,13 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges,
         ranges[id] == held_ranges_[id]
             ? 0
             : compute_hash_share(subtract_ranges(ranges[id], held_ranges_[id]));
+    const double unheld_count = count_unheld_flows(id, masks[id]);
     loads[problem_.graph.get_router(id)].add_load(
-        compute_context_load(id, compute_hash_share(ranges[id]), moved_width), 1);
+        compute_context_load(id, compute_hash_share(ranges[id]), moved_width, unheld_count), 1);
     assessment.cost += flow_unit * compute_move_cost(id, moved_width);
-    if (id < model_counts_.size())
-      assessment.moved_share += flow_unit * moved_width * model_counts_[id];
+    if (id >= model_counts_.size()) continue;
+    assessment.cost += flow_unit * kUnheldFlowCost * unheld_count;
+    assessment.moved_share += flow_unit * moved_width * model_counts_[id];
   }
 
   std::vector<double> open_counts;
@@ -163,8 +172,7 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges,
   assessment.has_gap =
       assessment.evaluation.min_coverage < 1 && assessment.evaluation.peak_utilization <= 1;
   if (problem_.total_flow_count >= 1) {
-    const double unplanned_path_gap = compute_uncovered_share(
-        paths_.unplanned_paths, round_to_slices(ranges, problem_.graph.get_threads()));
+    const double unplanned_path_gap = compute_uncovered_share(paths_.unplanned_paths, masks);
     const double unplanned_gap_share = std::min(unplanned_flow_share_, 1.0) * unplanned_path_gap;
     assessment.cost += weigh_epochs(remaining_shares_) * (widths.gap_share + unplanned_gap_share);
     assessment.has_gap |= unplanned_path_gap > 0;

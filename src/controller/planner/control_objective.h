@@ -46,7 +46,14 @@ class ControlObjective {
   PlanAssessment assess_ranges(const RangesByContext& ranges, bool is_overlapping) const;
 
   // `moved_width` is the part of `width` that the context does not hold yet.
-  TableLoad compute_context_load(ContextId id, double width, double moved_width) const;
+  // `unheld_count` is a result of count_unheld_flows.
+  TableLoad compute_context_load(ContextId id, double width, double moved_width, double unheld_count = 0) const;
+  // The flows of the open epoch in `mask` that the context would not get, even as their owner.
+  double count_unheld_flows(ContextId id, const SliceMask& mask) const {
+    if (costs_.holdings.empty()) return 0;
+    const ContextHolding& holding = costs_.holdings[id];
+    return holding.past_count * holding.compute_unheld_width(mask, active_masks_[id]);
+  }
   // The expected number of flows that the router keeps, weighted by epoch.
   double compute_retained_count(RouterId router, const TableLoad& load) const;
   // The share of its records that the router keeps in the open epoch.
@@ -60,7 +67,8 @@ class ControlObjective {
   const PlanningProblem& get_problem() const { return problem_; }
   const Forecast& get_forecast() const { return forecast_; }
   const CostModel& get_cost_model() const { return costs_; }
-  const RangesByContext& get_held_ranges() const { return held_ranges_; }
+  // By context, the slices of the active versions.
+  const SliceMasks& get_active_masks() const { return active_masks_; }
   double get_flow_count() const { return flow_count_; }
   // The flows that appear after the deactivation, weighted by epoch.
   double get_remaining_flow_count() const { return flow_count_ * weigh_epochs(remaining_shares_); }
@@ -87,6 +95,7 @@ class ControlObjective {
   const PathSample& paths_;
   CostModel costs_;
   RangesByContext held_ranges_;
+  SliceMasks active_masks_;  // The same as slices.
   double flow_count_ = 0;         // In one epoch, by the traffic matrix.
   double unplanned_flow_share_;   // Discarded, on a detour or rerouted.
   EpochCounts remaining_shares_;  // The part of flow_count_ that appears after the deactivation.

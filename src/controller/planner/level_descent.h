@@ -20,11 +20,28 @@ struct LevelVariable {
   double move_cost = 0;  // Per level of distance from the start.
 };
 
+// The past flows that a router lacks, per level by which a variable has moved in one direction.
+struct UnheldRate {
+  double count = 0;
+  double distant_count = 0;  // In addition, beyond `held_distance`.
+  double held_distance = 0;
+
+  double count_flows(Level distance) const {
+    return count * distance + distant_count * std::max(distance - held_distance, 0.0);
+  }
+};
+
 // How each level by which a variable differs from its start changes the load of `router`.
 struct LevelTerm {
   RouterId router = 0;
   EpochCounts counts_per_rise;
   EpochCounts counts_per_fall;
+  UnheldRate unheld_rise;
+  UnheldRate unheld_fall;
+
+  double count_unheld_flows(Level offset) const {
+    return offset > 0 ? unheld_rise.count_flows(offset) : unheld_fall.count_flows(-offset);
+  }
 };
 
 // Requires level[upstream] <= level[downstream]. If LevelModel::allows_inversion, each level by

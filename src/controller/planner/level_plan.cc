@@ -83,6 +83,38 @@ std::vector<LevelVariable> build_variables(const PlanningProblem& problem, const
   return variables;
 }
 
+// The levels above (`direction` 1) or below (-1) `level` that `held_mask` has without a gap.
+Level measure_held_distance(const SliceMask& held_mask, Level level, int direction) {
+  constexpr Level kLevelsPerSlice = kMaxLevel / kSliceCount;
+  const int first = (level + kLevelsPerSlice / 2 - 1) / kLevelsPerSlice - (direction < 0 ? 1 : 0);
+  int slice = first;
+  while (slice >= 0 && slice < kSliceCount && held_mask.has_slice(slice)) slice += direction;
+  return slice < 0 || slice == kSliceCount ? kMaxLevel : std::abs(slice - first) * kLevelsPerSlice;
+}
+
+// For the range [begin, end) of a context between the variables of `upstream` and `downstream`.
+// Returns the past flows that the range lacks already.
+double add_unheld_rates(const ContextHolding& holding, Level begin, Level end, LevelTerm& upstream, LevelTerm& downstream) {
+  const double count = holding.past_count / kMaxLevel;
+  if (count <= 0) return 0;
+  // The ends of an empty range may move together, so its rates are linear and cancel.
+  const auto add_rate = [&](Level distance, UnheldRate& outward, UnheldRate& inward) {
+    if (distance == kMaxLevel) return;
+    if (begin < end) {
+      outward.distant_count += count;
+      outward.held_distance += (distance - outward.held_distance) * count / outward.distant_count;
+    } else if (distance == 0) {
+      outward.count += count;
+      inward.count -= count;
+    }
+  };
+  add_rate(measure_held_distance(holding.held_mask, begin, -1), upstream.unheld_fall, downstream.unheld_fall);
+  add_rate(measure_held_distance(holding.held_mask, end, 1), downstream.unheld_rise, upstream.unheld_rise);
+  const auto round_level = [](Level level) { return (level * kSliceCount + kMaxLevel / 2 - 1) / kMaxLevel; };
+  const SliceMask mask = SliceMask::make_interval(round_level(begin), round_level(end));
+  return holding.past_count * holding.compute_unheld_width(mask, mask);
+}
+
 void add_context_terms(const PlanningProblem& problem, const LinkOrder& order,
                        const CostModel& costs, bool is_start_in_force, LevelModel& model) {
   // Contexts ascend by router, so a variable's term for a router is always its latest term.
@@ -127,6 +159,11 @@ void add_context_terms(const PlanningProblem& problem, const LinkOrder& order,
     };
     add_term(upstream, inward, outward);
     add_term(downstream, outward, inward);
+    if (is_start_in_force && !costs.holdings.empty()) {
+      model.router_loads[router].open -= add_unheld_rates(
+          costs.holdings[id], model.variables[upstream].level, model.variables[downstream].level,
+          get_term(upstream, router), get_term(downstream, router));
+    }
     if (is_start_in_force && (width > 0 || !model.allows_inversion)) {
       model.variables[downstream].move_cost +=
           costs.extra_record_cost * forecast.get_extra_record_count() / kMaxLevel;

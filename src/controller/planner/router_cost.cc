@@ -65,9 +65,12 @@ CostModel make_steady_cost_model(const PlanningProblem& problem) {
 CostModel make_forecast_cost_model(const PlanningProblem& problem, const Forecast& forecast) {
   CostModel model{.contexts = std::vector<ContextForecast>(problem.graph.get_context_count()),
                   .extra_record_cost = forecast.extra_record_cost};
+  if (!forecast.holdings.empty()) model.holdings.resize(model.contexts.size());
   for (size_t index = 0; index < forecast.contexts.size(); ++index) {
     const ContextId id = problem.graph.find_context(problem.input.loads[index].context);
-    if (id != kNoContext) model.contexts[id] = forecast.contexts[index];
+    if (id == kNoContext) continue;
+    model.contexts[id] = forecast.contexts[index];
+    if (!forecast.holdings.empty()) model.holdings[id] = forecast.holdings[index];
   }
   for (size_t router = 0; router < problem.input.routers.size(); ++router) {
     model.routers.emplace_back(problem.input.routers[router], forecast.committed_counts[router],

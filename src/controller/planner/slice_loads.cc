@@ -30,8 +30,6 @@ SliceLoads::SliceLoads(const ControlObjective& objective, const RangesByContext&
     : objective_(objective),
       graph_(objective.get_problem().graph),
       prices_(prices),
-      held_masks_(round_to_slices(std::span(objective.get_held_ranges()).first(masks.size()),
-                                  graph_.get_threads())),
       state_{std::vector<State::Table>(graph_.get_router_count()),
              std::vector<int16_t>(masks.size())},
       cut_count_(cut_mask.count_slices()),
@@ -46,7 +44,7 @@ SliceLoads::SliceLoads(const ControlObjective& objective, const RangesByContext&
     pattern_counts_[id] = static_cast<int16_t>((masks[id] & ~cut_mask).count_slices());
     state_.tables[graph_.get_router(id)].load.add_load(
         objective.compute_context_load(id, owned.count * kSliceWidth,
-                                       compute_moved_width(id, owned)),
+                                       compute_moved_width(id, owned), objective.count_unheld_flows(id, masks[id])),
         1);
   }
   for (ContextId id = masks.size(); id < ranges.size(); ++id) {
@@ -58,7 +56,7 @@ SliceLoads::SliceLoads(const ControlObjective& objective, const RangesByContext&
 }
 
 double SliceLoads::compute_moved_width(ContextId id, const SliceSet& slices) const {
-  const SliceMask moved = slices.mask & ~held_masks_[id];
+  const SliceMask moved = slices.mask & ~get_held_mask(id);
   if (moved.is_empty()) return 0;
   return kSliceWidth * (moved == slices.mask ? slices.count : moved.count_slices());
 }
@@ -138,12 +136,13 @@ SliceLoads::Change SliceLoads::compute_change(const State& state, ContextId id,
                                               const SliceSet& slices, int sign) const {
   const double width = sign * slices.count * kSliceWidth;
   const double moved_width = sign * compute_moved_width(id, slices);
-  Change change{objective_.compute_context_load(id, width, moved_width),
+  const double unheld_count = sign * objective_.count_unheld_flows(id, slices.mask);
+  Change change{objective_.compute_context_load(id, width, moved_width, unheld_count),
                 objective_.compute_move_cost(id, moved_width)};
   if (slices.is_cut) {
     // Every cut covers all flows, so the flows of one of its contexts are no gain.
     change.load.flow_counts.open += width * path_weights_[id];
-    change.cost += weigh_epochs(change.load.flow_counts);
+    change.cost += weigh_epochs(change.load.flow_counts) + kUnheldFlowCost * unheld_count;
     return change;
   }
   const int index = state.count_changes[id] + kSliceCount;
@@ -171,7 +170,7 @@ double SliceLoads::apply_change(ContextId id, const SliceSet& slices, int sign) 
   const int count = sign * slices.count;
   path_values_[router] +=
       change.load.flow_counts.open -
-      objective_.compute_context_load(id, count * kSliceWidth, 0).flow_counts.open;
+      objective_.compute_context_load(id, count * kSliceWidth, 0, sign * objective_.count_unheld_flows(id, slices.mask)).flow_counts.open;
   owned_counts_[id] = static_cast<int16_t>(owned_counts_[id] + count);
   if (!slices.is_cut) {
     pattern_counts_[id] = static_cast<int16_t>(pattern_counts_[id] + count);

@@ -61,7 +61,7 @@ class SliceLoads {
   bool is_free_of_cost(ContextId id, const SliceSet& slices) const;
   // What one whole hash space is worth to `id`, without any cost.
   double get_context_value(ContextId id) const;
-  const SliceMask& get_held_mask(ContextId id) const { return held_masks_[id]; }
+  const SliceMask& get_held_mask(ContextId id) const { return objective_.get_active_masks()[id]; }
   const State& get_state() const { return state_; }
   const ControlObjective& get_objective() const { return objective_; }
 
@@ -78,7 +78,6 @@ class SliceLoads {
   const ControlObjective& objective_;
   const ContextGraph& graph_;
   BudgetPrices* prices_;
-  SliceMasks held_masks_;
   State state_;
   int cut_count_;
   std::vector<int16_t> owned_counts_;    // By routed context.

@@ -15,6 +15,10 @@ inline constexpr int kSliceCount = 256;
 // Unlike std::bitset, it can find runs of equal bits.
 class alignas(kSliceCount / 8) SliceMask {
  public:
+  SliceMask() = default;
+  // Slice 0 is the lowest bit of the first word.
+  explicit SliceMask(const std::array<uint64_t, 4>& words) : words_(words) {}
+
   // The slices in [begin, end).
   static SliceMask make_interval(int begin, int end) { return kPrefixes[end] & ~kPrefixes[begin]; }
 

@@ -2,6 +2,7 @@
 
 #include "common/base/error.h"
 #include "common/base/invariant.h"
+#include "common/base/tune.h"
 
 namespace flowstitch::router {
 namespace {
@@ -24,6 +25,7 @@ Recorder::Recorder(const RecorderOptions& options, PacketSource& source, EpochEx
                    EpochHandler handle_epoch_end)
     : timing_(options.timing),
       incarnation_(options.incarnation),
+      holds_standby_(options.holds_standby),
       next_record_budget_(options.sampler.record_budget),
       recovery_directory_(options.recovery_directory),
       source_(source),
@@ -53,6 +55,7 @@ void Recorder::start_measuring(int64_t start_us, RouterAssignment assignment,
   // The first checkpoint replaces the recovered one, so it must have the assignment already.
   apply_assignment(std::move(assignment));
   select_hash_keys();
+  start_standby();
 }
 
 void Recorder::resume_epoch(EpochState state) {
@@ -147,6 +150,7 @@ void Recorder::read_source() {
   std::array<Packet, kReadPacketCount> packets;
   while (const size_t count = source_.read_packets(packets, limit_us_)) {
     limit_exporter_memory();
+    if (!claims_.get_standby_ranges().empty() && source_.is_congested()) stop_standby();
     record_packets({packets.data(), count});
   }
   if (const uint64_t discard_count = count_discards() - previous_discard_count) {
@@ -165,9 +169,7 @@ void Recorder::record_packets(std::span<const Packet> packets) {
   const size_t margin =
       std::clamp<size_t>(table.get_capacity() / kFullTableMarginDivisor, 1, kReadPacketCount);
   while (!packets.empty()) {
-    while (!table.has_free_slots(margin) && sampler_.evict_flood_flows()) continue;
-    if (!table.has_free_slots(margin)) revoke_optional_claims();
-    if (!table.has_free_slots(margin)) evict_moved_ranges();
+    make_room(margin);
     size_t count = packets.size();
     while (table.has_free_slots(margin) && !table.has_free_slots(count)) count /= 2;
     sampler_.process_packets(packets.first(count));
@@ -175,14 +177,23 @@ void Recorder::record_packets(std::span<const Packet> packets) {
   }
 }
 
-void Recorder::evict_moved_ranges() {
+// The order of eviction. If too few slots are free afterwards, the sampler sheds at random.
+void Recorder::make_room(size_t slot_count) {
+  const auto is_full = [&] { return !sampler_.get_table().has_free_slots(slot_count); };
+  while (is_full() && !claims_.get_standby_ranges().empty()) evict_standby_entries();
+  if (is_full() && TUNE("LAZY", 0)) evict_moved_ranges(true);
+  if (is_full()) revoke_optional_claims();
+  if (is_full()) evict_moved_ranges();
+}
+
+void Recorder::evict_moved_ranges(bool only_lost) {
   if (!range_eviction_policy_.is_attempt_due(limit_us_)) return;
   const std::vector<ReceivedVersion> versions = claims_.list_versions();
   const std::optional<RangeEviction> eviction =
       range_eviction_policy_.choose_eviction(limit_us_, versions, [&](const RangesByHops& ranges) {
         // The claims of a crashed predecessor still cover the earlier records.
         return sampler_.list_evictable_records(ranges, versions.front().receipt_us);
-      });
+      }, only_lost);
   if (!eviction) return;
   claims_.evict_ranges(eviction->ranges);
   update_checkpoint();
@@ -218,6 +229,7 @@ void Recorder::apply_boundary(int64_t boundary_us, int64_t now_us) {
     sampler_.split_at_cutover(entry.mapped().lost, entry.mapped().gained);
   }
   select_hash_keys();
+  start_standby();
 }
 
 void Recorder::select_hash_keys() {
@@ -226,6 +238,7 @@ void Recorder::select_hash_keys() {
     hash_key_ = key;
   }
   if (const NumberedHashKey& key = assignment_.get_key(epoch_ + 1); key != hash_key_) {
+    stop_standby();  // The records under the next key need the same flows' slots.
     sampler_.set_next_hash_key(key.bytes, timing_.get_end_us(epoch_) - timing_.get_guard_us());
     // Under the next key, every range has flows that other routers have recorded so far.
     for (const RouterVersionPointer& version : assignment_.versions) {
@@ -275,6 +288,7 @@ void Recorder::update_checkpoint() {
 }
 
 EpochState Recorder::finish_epoch() {
+  sampler_.discard_standby_entries();
   EpochState state{
       make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, claims_, hash_key_.id)), files_};
   manifest_.forget_epoch(epoch_);
@@ -335,19 +349,22 @@ void Recorder::apply_assignment(RouterAssignment assignment) {
     previous = version;
   }
   assignment_ = std::move(assignment);
-  claims_.apply_assignment(assignment_, processed_us_);
+  for (const StandbyGrant& grant : claims_.apply_assignment(assignment_, processed_us_))
+    sampler_.grant_standby_entries(grant);
   sampler_.set_claims(claims_.list_effective_claims());
   // After a cutover at the boundary, the new owners hold the whole epoch.
   const bool has_boundary_cutover =
       !assignment_.versions.empty() &&
       assignment_.versions.front()->cutover_us == timing_.get_start_us(epoch_);
-  if (sampler_.get_retained_share() < 1 || has_boundary_cutover) revoke_optional_claims();
+  if (sampler_.get_retained_share() < 1 || has_boundary_cutover)
+    revoke_optional_claims(/*keeps_as_standby=*/!claims_.get_standby_ranges().empty());
 }
 
 // Frees the slots that the deactivated versions have filled since they became redundant.
-void Recorder::revoke_optional_claims() {
-  if (!claims_.revoke_optional_claims()) return;
+void Recorder::revoke_optional_claims(bool keeps_as_standby) {
+  if (!claims_.revoke_optional_claims(keeps_as_standby)) return;
   update_checkpoint();
+  if (keeps_as_standby) sampler_.convert_optional_records(claims_.get_standby_ranges());
   sampler_.erase_optional_records();
   sampler_.set_claims(claims_.list_effective_claims());
 }

@@ -22,6 +22,7 @@ struct RecorderOptions {
   Timing timing;
   uint64_t incarnation = 0;
   std::string recovery_directory;  // If empty, the open epoch ends with the process.
+  bool holds_standby = true;       // If the newest version asks for it.
 };
 
 // Drives a Sampler along the timeline of packet timestamps. Assignments, counter splits and epoch
@@ -68,6 +69,7 @@ class Recorder {
   int64_t get_processed_us() const { return processed_us_; }
   uint64_t get_dropped_packet_count() const { return dropped_packet_count_; }
   const Sampler& get_sampler() const { return sampler_; }
+  const ClaimLedger& get_claims() const { return claims_; }
 
  private:
   struct ScheduledAssignment {
@@ -84,7 +86,12 @@ class Recorder {
   int64_t get_next_boundary_us() const;
   void read_source();
   void record_packets(std::span<const Packet> packets);
-  void evict_moved_ranges();
+  void make_room(size_t slot_count);
+  void start_standby();
+  void evict_standby_entries();
+  void release_standby_ranges(const RangesByHops& ranges);
+  void stop_standby() { release_standby_ranges(claims_.get_standby_ranges()); }
+  void evict_moved_ranges(bool only_lost = false);
   void limit_exporter_memory();
   void add_drop(const CaptureDrop& drop);
   void apply_boundary(int64_t boundary_us, int64_t now_us);
@@ -98,11 +105,12 @@ class Recorder {
   void finish_previous_measurement();
   void close_epoch(int64_t now_us);
   void apply_assignment(RouterAssignment assignment);
-  void revoke_optional_claims();
+  void revoke_optional_claims(bool keeps_as_standby = false);
   void schedule_cutover(const RouterVersion& previous, const RouterVersion& next);
 
   Timing timing_;
   uint64_t incarnation_;
+  bool holds_standby_;
   uint32_t next_record_budget_;
   std::string recovery_directory_;
   PacketSource& source_;

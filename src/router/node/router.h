@@ -26,6 +26,7 @@ struct RouterOptions {
   // Without it, the end of an epoch stalls capture for up to 0.1 s (journal/epoch-end.md). Off by
   // default, because a simulation must be deterministic.
   bool uses_encoder_thread = false;
+  bool holds_standby = true;  // See RecorderOptions.
 };
 
 // The references must outlive the router.

@@ -1,6 +1,21 @@
 #include "router/node/router_metrics.h"
 
+#include "common/protocol/held_slices.h"
+
 namespace flowstitch::router {
+namespace {
+
+void write_held_ranges(const ClaimLedger& claims, pb::RouterLoad& load) {
+  const RangesByHops& held_ranges = claims.get_held_ranges();
+  const std::map<uint32_t, double> time_shares = claims.compute_unheld_time_shares(load.time_us());
+  for (const uint32_t hops : load.hops()) {
+    const auto entry = held_ranges.find(hops);
+    append_held_slices(entry == held_ranges.end() ? HashRanges() : entry->second, load);
+    load.add_unheld_time_shares(time_shares.contains(hops) ? static_cast<float>(time_shares.at(hops)) : 1);
+  }
+}
+
+}  // namespace
 
 void ClosedEpochTotals::add_epoch(const Sampler& sampler) {
   ++epoch_count;
@@ -33,6 +48,8 @@ void collect_recorder_metrics(const Recorder& recorder, ClosedEpochTotals totals
              sampler.get_uncounted_packet_count());
 
   add_metric("records", "Records in the open epoch", sampler.get_record_count());
+  add_metric("standby_entries", "Flows held in otherwise empty slots, which are not records",
+             sampler.get_standby_count());
   add_metric("record_budget", "Capacity of the flow table", sampler.get_table().get_capacity());
   add_metric("retained_share", "Share of owned flows kept in the open epoch",
              sampler.get_retained_share());
@@ -51,6 +68,7 @@ void collect_recorder_metrics(const Recorder& recorder, ClosedEpochTotals totals
 }
 
 pb::RouterLoad measure_load(const Recorder& recorder) {
+  const ClaimLedger& claims = recorder.get_claims();
   const Sampler& sampler = recorder.get_sampler();
   pb::RouterLoad load;
   load.set_time_us(recorder.get_processed_us());
@@ -66,7 +84,10 @@ pb::RouterLoad measure_load(const Recorder& recorder) {
     load.add_hops(hops);
     load.add_flow_counts(std::llround(traffic.flow_count));
     load.add_new_flow_counts(std::llround(traffic.new_flow_count));
+    if (claims.has_started_holding())
+      load.add_open_flow_counts(std::lround(traffic.flow_count - traffic.closed_flow_count));
   });
+  if (claims.has_started_holding()) write_held_ranges(claims, load);
   return load;
 }
 

@@ -54,7 +54,8 @@ RouterOptions get_router_options(const RouterNodeOptions& options, const Deploym
           .incarnation = static_cast<uint64_t>(now_us),
           .shard_seed = deployment.shard_seed,
           .shards = deployment.get_shard_layout(),
-          .controller_count = static_cast<uint16_t>(deployment.controllers.size())};
+          .controller_count = static_cast<uint16_t>(deployment.controllers.size()),
+ .holds_standby = options.holds_standby};
 }
 
 // A table is valid only under these settings.

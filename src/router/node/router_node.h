@@ -20,6 +20,7 @@ struct RouterNodeOptions {
   std::string event_log_path;
   std::optional<uint32_t> spool_mib;
   double large_flow_share = kDefaultLargeFlowShare;
+  bool holds_standby = true;
   std::string memory_directory = "/dev/shm";
 };
 

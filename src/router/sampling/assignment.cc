@@ -9,7 +9,7 @@ namespace flowstitch::router {
 namespace {
 
 RouterVersionPointer decode_version(const pb::VersionRanges& message) {
-  RouterVersion version{message.version(), message.cutover_us(), {}, message.next_key_version()};
+  RouterVersion version{message.version(), message.cutover_us(), {}, message.next_key_version(), message.grant_from_us()};
   for (auto& [context, ranges] : decode_range_table(kNoRouter, message.ranges())) {
     version.ranges[pack_hops(context.previous, context.next)] = normalize_ranges(std::move(ranges));
   }
@@ -102,6 +102,7 @@ pb::Assignment encode_assignment(const RouterAssignment& assignment) {
     ranges.set_version(version->number);
     ranges.set_cutover_us(version->cutover_us);
     ranges.set_next_key_version(version->next_key_version);
+    ranges.set_grant_from_us(version->grant_from_us);
     *ranges.mutable_ranges() = encode_ranges(version->ranges);
   }
   *message.mutable_hash_keys() = encode_hash_keys(assignment);
@@ -137,6 +138,10 @@ RangesByHops subtract_context_ranges(const RangesByHops& left, const RangesByHop
     if (!remainder.empty()) difference[hops] = std::move(remainder);
   }
   return difference;
+}
+
+RangesByHops intersect_context_ranges(const RangesByHops& left, const RangesByHops& right) {
+  return subtract_context_ranges(left, subtract_context_ranges(left, right));
 }
 
 void add_context_ranges(const RangesByHops& addition, RangesByHops& total) {

@@ -25,6 +25,7 @@ struct RouterVersion {
   int64_t cutover_us = 0;
   RangesByHops ranges;
   uint32_t next_key_version = 0;  // The number of these ranges under the next hash key, if any.
+  int64_t grant_from_us = 0;      // See VersionRanges in control.proto.
 };
 
 using RouterVersionPointer = std::shared_ptr<const RouterVersion>;
@@ -72,6 +73,7 @@ pb::RangeTable encode_ranges(const RangesByHops& ranges_by_hops);
 
 // For each context, the ranges that it has in `left` and not in `right`. Omits empty results.
 RangesByHops subtract_context_ranges(const RangesByHops& left, const RangesByHops& right);
+RangesByHops intersect_context_ranges(const RangesByHops& left, const RangesByHops& right);
 // Adds the ranges of each context of `addition` to `total`.
 void add_context_ranges(const RangesByHops& addition, RangesByHops& total);
 

@@ -17,19 +17,32 @@ struct UnchangedRanges {
   Claim claim;  // Without a range.
 };
 
-void append_stated_claims(const UnchangedRanges& run, const RangesByHops& evicted_ranges,
-                          std::vector<Claim>& claims) {
-  const auto append_ranges = [&](const HashRanges& ranges, double retained_share) {
-    for (const HashRange& range : ranges) {
-      Claim& claim = claims.emplace_back(run.claim);
-      claim.range = range;
-      claim.retained_share = retained_share;
+void append_claims(const HashRanges& ranges, Claim claim, std::vector<Claim>& claims) {
+  if (claim.begin_us >= claim.end_us) return;
+  for (const HashRange& range : ranges) {
+    claim.range = range;
+    claims.push_back(claim);
+  }
+}
+
+// Sets the retained share of `ranges` to 0 for the time before `end_us`.
+void withdraw_claims(const RangesByHops& ranges, int64_t end_us, std::vector<Claim>& claims) {
+  if (ranges.empty()) return;
+  for (const Claim& claim : std::exchange(claims, {})) {
+    const auto entry = ranges.find(claim.hops);
+    if (entry == ranges.end() || claim.begin_us >= end_us) {
+      claims.push_back(claim);
+      continue;
     }
-  };
-  const auto evicted = evicted_ranges.find(run.claim.hops);
-  if (evicted == evicted_ranges.end()) return append_ranges(*run.ranges, 1);
-  append_ranges(subtract_ranges(*run.ranges, evicted->second), 1);
-  append_ranges(intersect_ranges(*run.ranges, evicted->second), 0);
+    append_claims(subtract_ranges({claim.range}, entry->second), claim, claims);
+    const HashRanges evicted = intersect_ranges({claim.range}, entry->second);
+    Claim earlier = claim;
+    Claim later = claim;
+    earlier.end_us = later.begin_us = std::min(claim.end_us, end_us);
+    earlier.retained_share = 0;
+    append_claims(evicted, earlier, claims);
+    append_claims(evicted, later, claims);
+  }
 }
 
 }  // namespace
@@ -39,12 +52,13 @@ void ClaimLedger::inherit_claims(std::vector<Claim> claims) {
   ++revision_;
 }
 
-void ClaimLedger::apply_assignment(const RouterAssignment& assignment, int64_t now_us) {
-  if (assignment.versions.empty()) return;
+std::vector<StandbyGrant> ClaimLedger::apply_assignment(const RouterAssignment& assignment, int64_t now_us) {
+  if (assignment.versions.empty()) return {};
+  const auto former_grant_count = std::ssize(grants_);
   if (claims_.empty()) recording_since_us_ = now_us;
   for (const RouterVersionPointer& version : assignment.versions) {
     if (claims_.empty() || version->number > claims_.back().version->number)
-      claims_.push_back({version, now_us});
+      add_claim(version, now_us);
   }
   const auto oldest =
       std::ranges::find(claims_, assignment.get_oldest_version(),
@@ -57,6 +71,70 @@ void ClaimLedger::apply_assignment(const RouterAssignment& assignment, int64_t n
       deactivate_claim(claim, *oldest, std::min(assignment.deactivation_us, now_us));
   }
   ++revision_;
+  return {grants_.begin() + former_grant_count, grants_.end()};
+}
+
+void ClaimLedger::add_claim(const RouterVersionPointer& version, int64_t now_us) {
+  if (RangesByHops granted = intersect_context_ranges(standby_ranges_, version->ranges); !granted.empty()) {
+    const int64_t since_us = held_since_us_.value_or(now_us);
+    const int64_t begin_us =
+        version->grant_from_us == 0 ? now_us : std::clamp(version->grant_from_us, since_us, now_us);
+    standby_ranges_ = subtract_context_ranges(standby_ranges_, granted);
+    if (begin_us > since_us) held_ranges_ = subtract_context_ranges(held_ranges_, granted);
+    grants_.push_back({version->number, std::move(granted), begin_us, now_us});
+  }
+  if (version->grant_from_us != 0 && !evicted_ranges_.empty()) {
+    RangesByHops regained = intersect_context_ranges(
+        evicted_ranges_, subtract_context_ranges(version->ranges, claims_.back().version->ranges));
+    evicted_ranges_ = subtract_context_ranges(evicted_ranges_, regained);
+    if (!regained.empty()) ended_evictions_.push_back({std::move(regained), now_us});
+  }
+  claims_.push_back({version, now_us});
+}
+
+RangesByHops ClaimLedger::unite_admitting_ranges() const {
+  RangesByHops ranges;
+  for (const RouterClaim& claim : claims_) {
+    if (claim.state <= ClaimState::kOptional) add_context_ranges(claim.version->ranges, ranges);
+  }
+  return ranges;
+}
+
+void ClaimLedger::start_holding(const RangesByHops& ranges, int64_t now_us) {
+  held_since_us_ = now_us;
+  held_ranges_ = unite_admitting_ranges();
+  standby_ranges_ = subtract_context_ranges(subtract_context_ranges(ranges, held_ranges_), evicted_ranges_);
+  held_ranges_ = subtract_context_ranges(held_ranges_, evicted_ranges_);
+  add_context_ranges(standby_ranges_, held_ranges_);
+}
+
+void ClaimLedger::release_standby_ranges(const RangesByHops& ranges) {
+  const RangesByHops released = intersect_context_ranges(standby_ranges_, ranges);
+  standby_ranges_ = subtract_context_ranges(standby_ranges_, released);
+  held_ranges_ = subtract_context_ranges(held_ranges_, released);
+}
+
+std::map<uint32_t, double> ClaimLedger::compute_unheld_time_shares(int64_t now_us) const {
+  std::map<uint32_t, double> shares;
+  const int64_t since_us = held_since_us_.value_or(now_us);
+  if (since_us >= now_us) return shares;
+  for (const auto& [hops, unheld] : subtract_context_ranges(claims_.back().version->ranges, held_ranges_)) {
+    const auto evicted = evicted_ranges_.find(hops);
+    HashRanges ranges = evicted == evicted_ranges_.end() ? unheld : subtract_ranges(unheld, evicted->second);
+    double claimed_share = 0;  // Of the hash space, weighted by time.
+    int64_t end_us = now_us;
+    for (auto claim = claims_.rbegin(); claim != claims_.rend() && !ranges.empty(); ++claim) {
+      const auto entry = claim->version->ranges.find(hops);
+      if (entry == claim->version->ranges.end()) break;
+      ranges = intersect_ranges(ranges, entry->second);
+      const int64_t begin_us = std::max(claim->begin_us, since_us);
+      claimed_share += compute_hash_share(ranges) *
+                       static_cast<double>(std::exchange(end_us, begin_us) - begin_us) /
+                       static_cast<double>(now_us - since_us);
+    }
+    shares[hops] = 1 - claimed_share / compute_hash_share(unheld);
+  }
+  return shares;
 }
 
 // Deactivation times never decrease, so no claim that has ended covers a record that is erased
@@ -71,18 +149,23 @@ void ClaimLedger::deactivate_claim(RouterClaim& claim, const RouterClaim& succes
                     : ClaimState::kOptional;
 }
 
-bool ClaimLedger::revoke_optional_claims() {
+bool ClaimLedger::revoke_optional_claims(bool keeps_as_standby) {
   const uint64_t former_revision = revision_;
   for (RouterClaim& claim : claims_) {
     if (claim.state != ClaimState::kOptional) continue;
     claim.state = ClaimState::kRevoked;
     ++revision_;
   }
-  return revision_ != former_revision;
+  if (revision_ == former_revision) return false;
+  const RangesByHops unclaimed = subtract_context_ranges(held_ranges_, unite_admitting_ranges());
+  if (keeps_as_standby) standby_ranges_ = unclaimed;
+  held_ranges_ = subtract_context_ranges(held_ranges_, subtract_context_ranges(unclaimed, standby_ranges_));
+  return true;
 }
 
 void ClaimLedger::evict_ranges(const RangesByHops& ranges) {
   add_context_ranges(ranges, evicted_ranges_);
+  held_ranges_ = subtract_context_ranges(held_ranges_, ranges);
   ++revision_;
 }
 
@@ -98,7 +181,12 @@ void ClaimLedger::start_next_epoch() {
   std::erase_if(claims_,
                 [](const RouterClaim& claim) { return claim.state != ClaimState::kActive; });
   inherited_claims_.clear();
+  grants_.clear();
   evicted_ranges_.clear();
+  ended_evictions_.clear();
+  held_since_us_.reset();
+  held_ranges_.clear();
+  standby_ranges_.clear();
   ++revision_;
 }
 
@@ -111,7 +199,7 @@ std::vector<ReceivedVersion> ClaimLedger::list_versions() const {
 
 std::vector<EffectiveClaim> ClaimLedger::list_effective_claims() const {
   std::vector<EffectiveClaim> results;
-  RangesByHops newer_ranges;
+  RangesByHops newer_ranges = standby_ranges_;  // Of all claims, only revoked ones overlap these.
   for (auto claim = claims_.rbegin(); claim != claims_.rend(); ++claim) {
     if (claim->state == ClaimState::kEnded) continue;
     const RangesByHops ranges = subtract_context_ranges(claim->version->ranges, newer_ranges);
@@ -124,12 +212,13 @@ std::vector<EffectiveClaim> ClaimLedger::list_effective_claims() const {
     if (!evicted_ranges_.empty())
       append_claim(subtract_context_ranges(ranges, results.back().ranges), true);
   }
+  if (!standby_ranges_.empty()) results.push_back({.ranges = standby_ranges_, .state = ClaimState::kStandby});
   return results;
 }
 
 void ClaimLedger::write_claims(int64_t epoch_start_us, int64_t epoch_end_us,
                                pb::Manifest& manifest) const {
-  std::vector<Claim> results = inherited_claims_;
+  std::vector<Claim> results;
   std::map<uint32_t, UnchangedRanges> runs;  // By hops.
   for (const RouterClaim& claim : claims_) {
     const int64_t begin_us = std::max(claim.begin_us, epoch_start_us);
@@ -146,11 +235,18 @@ void ClaimLedger::write_claims(int64_t epoch_start_us, int64_t epoch_end_us,
         run.claim.end_us = std::max(run.claim.end_us, end_us);
         continue;
       }
-      if (run.ranges != nullptr) append_stated_claims(run, evicted_ranges_, results);
+      if (run.ranges != nullptr) append_claims(*run.ranges, run.claim, results);
       run = {&ranges, {hops, {}, begin_us, end_us, claim.version->number}};
     }
   }
-  for (const auto& [hops, run] : runs) append_stated_claims(run, evicted_ranges_, results);
+  for (const auto& [hops, run] : runs) append_claims(*run.ranges, run.claim, results);
+  for (const StandbyGrant& grant : grants_) {
+    for (const auto& [hops, ranges] : grant.ranges)
+      append_claims(ranges, {hops, {}, grant.begin_us, grant.receipt_us, grant.version}, results);
+  }
+  for (const auto& [ranges, end_us] : ended_evictions_) withdraw_claims(ranges, end_us, results);
+  withdraw_claims(evicted_ranges_, INT64_MAX, results);
+  results.insert(results.end(), inherited_claims_.begin(), inherited_claims_.end());
   *manifest.mutable_claims() = encode_claim_table(normalize_claims(std::move(results)));
   manifest.set_recording_since_us(recording_since_us_);
 }

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <optional>
 #include <vector>
 
 #include "common/protocol/claim.h"
@@ -19,6 +21,8 @@ enum class ClaimState : uint8_t {
   kRevoked,
   // Ended at its deactivation, and no longer decides about any flow.
   kEnded,
+  // No claim yet. Its flows are standby entries until a version grants them.
+  kStandby,
 };
 
 // The claim that a version gives a router on its ranges.
@@ -43,6 +47,14 @@ struct EffectiveClaim {
   bool is_evicted = false;  // Only large flows are admitted.
 };
 
+// Standby ranges that have become a claim of `version`, for the packets from `begin_us` on.
+struct StandbyGrant {
+  uint32_t version = 0;
+  RangesByHops ranges;
+  int64_t begin_us = 0;
+  int64_t receipt_us = 0;  // The claim of the version itself continues from this time.
+};
+
 // The only state of ownership in a router. A caller that withdraws a claim must save the checkpoint
 // before the sampler erases the records, so that no crash leaves a claim without them.
 class ClaimLedger {
@@ -50,20 +62,35 @@ class ClaimLedger {
   // Adds the claims of a crashed process whose table this one continues. They never change.
   void inherit_claims(std::vector<Claim> claims);
   // From `now_us`, claims the new versions of `assignment`, and deactivates those that it omits.
-  void apply_assignment(const RouterAssignment& assignment, int64_t now_us);
+  // The sampler must apply the result before the next checkpoint.
+  std::vector<StandbyGrant> apply_assignment(const RouterAssignment& assignment, int64_t now_us);
 
-  // Returns false if there was no optional claim.
-  bool revoke_optional_claims();
+  // From `now_us`, holds the claimed ranges, and the rest of `ranges` as standby. Call it at most
+  // once per epoch.
+  void start_holding(const RangesByHops& ranges, int64_t now_us);
+  void release_standby_ranges(const RangesByHops& ranges);
+  // Returns false if there was no optional claim. With `keeps_as_standby`, their ranges become
+  // standby ranges as far as they are held.
+  bool revoke_optional_claims(bool keeps_as_standby = false);
   // Sets the retained share of `ranges` to 0 in all of this process's claims of the open epoch.
   void evict_ranges(const RangesByHops& ranges);
   void end_all_claims(int64_t time_us);
-  // Keeps only the active claims, without evictions.
+  // Keeps only the active claims, without evictions and standby ranges.
   void start_next_epoch();
 
   // Rises with every change.
   uint64_t get_revision() const { return revision_; }
   // For the choice of ranges to evict. Ascending, without the inherited claims.
   std::vector<ReceivedVersion> list_versions() const;
+
+  bool has_started_holding() const { return held_since_us_.has_value(); }
+  // All flows of these ranges since start_holding are in the table, apart from shedding.
+  const RangesByHops& get_held_ranges() const { return held_ranges_; }
+  // The held ranges that have no claim.
+  const RangesByHops& get_standby_ranges() const { return standby_ranges_; }
+  // By hops, for the newest version's ranges that are not held: the mean share of the time from
+  // start_holding to `now_us` in which they had no claim.
+  std::map<uint32_t, double> compute_unheld_time_shares(int64_t now_us) const;
 
   // For the sampler. Their ranges are disjoint, and the first belongs to the newest version.
   std::vector<EffectiveClaim> list_effective_claims() const;
@@ -72,11 +99,25 @@ class ClaimLedger {
   void write_claims(int64_t epoch_start_us, int64_t epoch_end_us, pb::Manifest& manifest) const;
 
  private:
+  // Evicted ranges that a later version has granted again at `end_us`.
+  struct EndedEviction {
+    RangesByHops ranges;
+    int64_t end_us = 0;
+  };
+
+  void add_claim(const RouterVersionPointer& version, int64_t now_us);
+  // The ranges of the active and the optional claims.
+  RangesByHops unite_admitting_ranges() const;
   void deactivate_claim(RouterClaim& claim, const RouterClaim& successor, int64_t time_us);
 
   std::vector<RouterClaim> claims_;
   std::vector<Claim> inherited_claims_;
+  std::vector<StandbyGrant> grants_;
   RangesByHops evicted_ranges_;
+  std::vector<EndedEviction> ended_evictions_;
+  std::optional<int64_t> held_since_us_;
+  RangesByHops held_ranges_;
+  RangesByHops standby_ranges_;
   int64_t last_deactivation_us_ = 0;
   int64_t recording_since_us_ = 0;
   uint64_t revision_ = 0;

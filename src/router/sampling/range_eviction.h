@@ -21,6 +21,7 @@ struct EvictableRecord {
   uint32_t position = 0;  // In the hash space.
   uint32_t version = 0;   // The newest one that grants the position to the record's context.
   int64_t last_us = 0;
+  uint32_t hops = 0;
 };
 
 struct RangeEviction {
@@ -41,7 +42,7 @@ class RangeEvictionPolicy {
   // those of the open epoch, ascending.
   std::optional<RangeEviction> choose_eviction(int64_t now_us,
                                                std::span<const ReceivedVersion> versions,
-                                               const RecordLister& list_records);
+                                               const RecordLister& list_records, bool only_lost = false);
   void close_epoch(size_t record_count);
 
  private:

@@ -16,6 +16,8 @@ namespace flowstitch::router {
 using ContextIndex = uint16_t;
 using SlotIndex = uint32_t;
 inline constexpr SlotIndex kNoSlot = UINT32_MAX;
+// The version of a standby entry, which is no record: it is not exported, audited or recovered.
+inline constexpr uint32_t kStandbyVersion = 0;
 
 // What a router owned but did not record in one epoch. Includes evicted records.
 struct Refusals {
@@ -58,7 +60,7 @@ class RecordStore {
   // Each record has one part in its slot, and all records share a pool of `pool_capacity` further
   // parts. `path` is as for TableMemory. Throws InputError for an invalid `capacity`.
   RecordStore(uint32_t capacity, uint32_t pool_capacity, const std::string& path = {});
-  // Opens the file that an earlier process left, and erases the records whose context is not below
+  // Opens the file that an earlier process left, and erases the standby entries and the records whose context is not below
   // `context_count`. Throws Error if the file is missing or invalid.
   RecordStore(const std::string& path, size_t context_count);
 
@@ -99,7 +101,8 @@ class RecordStore {
   FlowKey get_key(SlotIndex slot) const;
   FlowHash get_hash(SlotIndex slot) const { return details_[slot].hash; }
   ContextIndex get_context(SlotIndex slot) const { return slots_[slot].key.padding; }
-  bool is_standby(SlotIndex slot) const { return details_[slot].version == 0; }
+  bool is_standby(SlotIndex slot) const { return details_[slot].version == kStandbyVersion; }
+  void set_version(SlotIndex slot, uint32_t version) { details_[slot].version = version; }
   Counters sum_parts(SlotIndex slot) const;
   // Leaves the context of `record` unchanged.
   void read_record(SlotIndex slot, int64_t epoch_start_us, FlowRecord& record) const;
@@ -132,6 +135,8 @@ class RecordStore {
     memory_.set_huge_page_limit(
         std::min(slot_count * sizeof(Slot) + kHugePageSize / 2, memory_.size()));
   }
+  // Leaves the index of a FlowTable invalid, so no record may be searched or added afterwards.
+  void free_standby_slots();
   // Frees the memory of the slots from `slot` on. No record may be added or erased afterwards, and
   // get_record_count() does not change.
   void release_slots_from(SlotIndex slot);

@@ -46,7 +46,8 @@ RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
   epoch_start_us_ = earliest_us_ = start_us;
   next_hasher_.reset();
   RecordStore previous_records = std::exchange(table_, FlowTable(std::move(records)));
-  previous_record_count_ = previous_records.get_record_count();
+  previous_record_count_ = previous_records.get_used_slot_count();
+  standby_count_ = 0;
   if (const uint32_t budget = table_.get_capacity(); budget != previous_records.get_capacity()) {
     shedder_ = Shedder(budget, large_flow_share_, get_sketch_register_count(budget));
   }
@@ -57,6 +58,7 @@ RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
   epoch_flows_.clear();
   for (ContextIndex context = 0; context < contexts_.get_context_count(); ++context) {
     traffic_[context].is_observed = false;
+    traffic_[context].closed_flow_count = traffic_[context].flow_count;
   }
   return previous_records;
 }
@@ -79,6 +81,7 @@ const EffectiveClaim* Sampler::find_claim(ContextIndex context, uint32_t positio
 }
 
 bool Sampler::is_record_optional(SlotIndex slot) const {
+  if (table_.is_standby(slot)) return false;
   const EffectiveClaim* claim =
       find_claim(table_.get_context(slot), table_.get_hash(slot).position);
   return claim != nullptr && claim->state == ClaimState::kOptional &&
@@ -105,7 +108,7 @@ std::vector<EvictableRecord> Sampler::list_evictable_records(const RangesByHops&
     if (total.bytes > large_flow_bytes || epoch_start_us_ + total.first_us < min_first_us) return;
     const EffectiveClaim* claim = find_claim(context, hash.position);
     records.push_back({slot, hash.position, claim == nullptr ? 0 : claim->version,
-                       epoch_start_us_ + total.last_us});
+                       epoch_start_us_ + total.last_us, contexts_.get_hops(context)});
   });
   return records;
 }
@@ -337,7 +340,7 @@ void Sampler::record_selected_packets(std::span<const Packet> upcoming_packets) 
 }
 
 void Sampler::record_deferred_packets() {
-  splitter_.start_batch(std::max(previous_record_count_, get_record_count()));
+  splitter_.start_batch(std::max(previous_record_count_, table_.get_record_count()));
   for (const size_t index : deferred_.get_indexes()) {
     const ContextIndex context = packet_contexts_[index];
     const CountedPacket packet = get_counted_packet(index);
@@ -382,10 +385,19 @@ inline CountedPacket Sampler::get_counted_packet(size_t index) const {
 inline void Sampler::admit_owned_flow(const CountedPacket& packet, ContextIndex context,
                                       FlowHash hash) {
   const EffectiveClaim& claim = claims_[selection_.find_owning_set(context, hash.position)];
+  if (claim.state == ClaimState::kStandby) return admit_standby_entry(packet, context, hash);
   if (claim.state != ClaimState::kRevoked &&
       admit_flow(packet, context, hash, claim.version, claim.is_evicted)) {
     optional_record_count_ += claim.state == ClaimState::kOptional;
   }
+}
+
+// Its owner in the previous epoch may have counted the same early packets.
+inline void Sampler::admit_standby_entry(const CountedPacket& packet, ContextIndex context, FlowHash hash) {
+  const SlotIndex slot = table_.insert_record(packet.parsed.key, context, hash, kStandbyVersion);
+  ++standby_count_;
+  splitter_.start_record(table_, slot, packet,
+                         packet.offset_us <= max_early_offset_us_ ? kFirstHeadStage : kSmallFlowStage);
 }
 
 bool Sampler::admit_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash,

@@ -14,6 +14,7 @@
 #include "router/sampling/range_eviction.h"
 #include "router/sampling/selection.h"
 #include "router/sampling/shedder.h"
+#include "router/sampling/standby_eviction.h"
 #include "router/top/top_counter.h"
 
 namespace flowstitch::router {
@@ -36,6 +37,7 @@ RecordStore create_record_store(uint32_t record_budget, const std::string& path 
 struct ContextTraffic {
   double flow_count;      // Counts a flow once in each epoch in which it has a packet.
   double new_flow_count;  // The same, unless it had a packet in the preceding epoch too.
+  double closed_flow_count;  // The part of `flow_count` from before the open epoch.
   bool is_observed;       // It has carried a packet in the open epoch.
 };
 
@@ -90,6 +92,19 @@ class Sampler {
   std::vector<EvictableRecord> list_evictable_records(const RangesByHops& ranges,
                                                       int64_t min_first_us);
 
+  // While the claims include standby ranges, a caller must pass no more packets at once than the
+  // table has free slots. It must erase all standby entries before the table sheds.
+  uint32_t get_standby_count() const { return standby_count_; }
+  // Erases the entries without a packet since the grant's beginning, and makes the others records.
+  void grant_standby_entries(const StandbyGrant& grant);
+  void erase_standby_entries(const RangesByHops& ranges);
+  // Makes the optional records in `standby_ranges` standby entries.
+  void convert_optional_records(const RangesByHops& standby_ranges);
+  // About a thousand of them. Empty only if there are none.
+  std::vector<StandbyEntry> sample_standby_entries() const;
+  // Must precede the export and the audit list of an epoch. Only start_epoch may change the table afterwards.
+  void discard_standby_entries();
+
   // The next packet of each record in `lost` or `gained` starts a new part.
   void split_at_cutover(const RangesByHops& lost, const RangesByHops& gained);
   // Names the ranges that another router may have recorded until the open epoch began. Their
@@ -109,6 +124,7 @@ class Sampler {
   void visit_records(Visitor visit) const {
     FlowRecord record;
     table_.visit_slots([&](SlotIndex slot) {
+      if (table_.is_standby(slot)) return;
       table_.read_record(slot, epoch_start_us_, record);
       record.context = unpack_hops(router_, contexts_.get_hops(table_.get_context(slot)));
       visit(record);
@@ -122,7 +138,7 @@ class Sampler {
     }
   }
 
-  uint32_t get_record_count() const { return table_.get_record_count(); }
+  uint32_t get_record_count() const { return table_.get_record_count() - standby_count_; }
   uint32_t get_optional_record_count() const { return optional_record_count_; }
   // Those beyond the usual shares of the flood prefixes.
   uint32_t count_flood_records() const { return shedder_.count_evictable_flood_records(); }
@@ -150,6 +166,8 @@ class Sampler {
   // Null if no claim has `position` for `context`.
   const EffectiveClaim* find_claim(ContextIndex context, uint32_t position) const;
   bool is_record_optional(SlotIndex slot) const;
+  // Calls visit(SlotIndex), which may erase the entry.
+  void visit_standby_entries(const RangesByHops& ranges, const auto& visit);
   // Removes the late and the untracked packets from `batch_`.
   void find_contexts(std::span<const Packet> upcoming_packets);
   // Returns the first index from `index` on whose packet is late or has an unknown context.
@@ -176,6 +194,7 @@ class Sampler {
   CountedPacket get_counted_packet(size_t index) const;
   // Both are for a packet whose flow has no record. The second returns false if it is refused.
   void admit_owned_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash);
+  void admit_standby_entry(const CountedPacket& packet, ContextIndex context, FlowHash hash);
   bool admit_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash,
                   uint32_t version, bool is_evicted);
 
@@ -202,13 +221,14 @@ class Sampler {
   Selection selection_;  // Its sets are the ranges of `claims_`.
   Selection recently_gained_;
   uint32_t optional_record_count_ = 0;
+  uint32_t standby_count_ = 0;
   FlowTable table_;
   Shedder shedder_;
   FloodDetector flood_detector_;
   PartSplitter splitter_;
   int64_t
       max_early_offset_us_;  // A later first packet is rarely close enough to the previous epoch.
-  uint32_t previous_record_count_ = 0;
+  uint32_t previous_record_count_ = 0;  // With the standby entries.
   int64_t epoch_start_us_ = 0;
   int64_t earliest_us_ = 0;
   int64_t next_key_start_us_ = 0;

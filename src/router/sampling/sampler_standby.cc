@@ -1,0 +1,70 @@
+// The operations of Sampler on all standby entries at once.
+#include "router/sampling/sampler.h"
+
+namespace flowstitch::router {
+
+void Sampler::visit_standby_entries(const RangesByHops& ranges, const auto& visit) {
+  if (standby_count_ == 0) return;
+  const Selection selection(ranges, contexts_);
+  table_.visit_slots([&](SlotIndex slot) {
+    if (table_.is_standby(slot) &&
+        selection.contains_position(table_.get_context(slot), table_.get_hash(slot).position)) {
+      visit(slot);
+    }
+  });
+}
+
+void Sampler::grant_standby_entries(const StandbyGrant& grant) {
+  visit_standby_entries(grant.ranges, [&](SlotIndex slot) {
+    --standby_count_;
+    if (grant.begin_us > epoch_start_us_ &&
+        epoch_start_us_ + table_.sum_parts(slot).last_us < grant.begin_us) {
+      table_.erase_record(slot);
+    } else {
+      table_.set_version(slot, grant.version);
+    }
+  });
+}
+
+void Sampler::erase_standby_entries(const RangesByHops& ranges) {
+  std::vector<SlotIndex> slots;
+  visit_standby_entries(ranges, [&](SlotIndex slot) { slots.push_back(slot); });
+  constexpr size_t kPrefetchDistance = 8;
+  for (size_t index = 0; index < slots.size(); ++index) {
+    const SlotIndex later_slot = slots[std::min(index + kPrefetchDistance, slots.size() - 1)];
+    table_.prefetch_index(table_.get_context(later_slot), table_.get_hash(later_slot));
+    table_.erase_record(slots[index]);
+  }
+  standby_count_ -= slots.size();
+}
+
+void Sampler::convert_optional_records(const RangesByHops& standby_ranges) {
+  const Selection selection(standby_ranges, contexts_);
+  table_.visit_slots([&](SlotIndex slot) {
+    if (is_record_optional(slot) &&
+        selection.contains_position(table_.get_context(slot), table_.get_hash(slot).position)) {
+      table_.set_version(slot, kStandbyVersion);
+      ++standby_count_;
+    }
+  });
+}
+
+std::vector<StandbyEntry> Sampler::sample_standby_entries() const {
+  constexpr uint32_t kSampleSize = 1024;
+  std::vector<StandbyEntry> sample;
+  for (uint32_t step = standby_count_ / kSampleSize + 1; sample.empty() && step > 0; step /= 2) {
+    for (SlotIndex slot = 0; slot < table_.get_used_slot_count(); slot += step) {
+      if (table_.has_record(slot) && table_.is_standby(slot)) {
+        sample.push_back(
+            {contexts_.get_hops(table_.get_context(slot)), table_.get_hash(slot).position});
+      }
+    }
+  }
+  return sample;
+}
+
+void Sampler::discard_standby_entries() {
+  if (std::exchange(standby_count_, 0) > 0) table_.free_standby_slots();
+}
+
+}  // namespace flowstitch::router
