@@ -99,7 +99,7 @@ class TableForecaster {
   bool has_holdings() const {
     const auto has_any = [](const TableState& table) { return !table.holdings.empty(); };
     const auto lacks_all = [this](const TableState& table) { return table.lacks_holdings && is_open(table); };
-    return TUNE("F", 1) && std::ranges::any_of(input_.tables, has_any) && std::ranges::none_of(input_.tables, lacks_all);
+    return std::ranges::any_of(input_.tables, has_any) && std::ranges::none_of(input_.tables, lacks_all);
   }
 
   // A table can erase every range that it loses, so nothing is committed.

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "controller/planner/slice_masks.h"
-#include "common/base/tune.h"
 
 namespace flowstitch::controller {
 

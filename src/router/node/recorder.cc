@@ -2,7 +2,6 @@
 
 #include "common/base/error.h"
 #include "common/base/invariant.h"
-#include "common/base/tune.h"
 
 namespace flowstitch::router {
 namespace {
@@ -181,19 +180,20 @@ void Recorder::record_packets(std::span<const Packet> packets) {
 void Recorder::make_room(size_t slot_count) {
   const auto is_full = [&] { return !sampler_.get_table().has_free_slots(slot_count); };
   while (is_full() && !claims_.get_standby_ranges().empty()) evict_standby_entries();
-  if (is_full() && TUNE("LAZY", 0)) evict_moved_ranges(true);
+  while (is_full() && sampler_.evict_flood_flows()) continue;
+  if (is_full()) evict_moved_ranges(&RangeEvictionPolicy::choose_lost_ranges);
   if (is_full()) revoke_optional_claims();
-  if (is_full()) evict_moved_ranges();
+  if (is_full() && range_eviction_policy_.is_attempt_due(limit_us_))
+    evict_moved_ranges(&RangeEvictionPolicy::choose_eviction);
 }
 
-void Recorder::evict_moved_ranges(bool only_lost) {
-  if (!range_eviction_policy_.is_attempt_due(limit_us_)) return;
+void Recorder::evict_moved_ranges(decltype(&RangeEvictionPolicy::choose_eviction) choose) {
   const std::vector<ReceivedVersion> versions = claims_.list_versions();
   const std::optional<RangeEviction> eviction =
-      range_eviction_policy_.choose_eviction(limit_us_, versions, [&](const RangesByHops& ranges) {
+      (range_eviction_policy_.*choose)(limit_us_, versions, [&](const RangesByHops& ranges) {
         // The claims of a crashed predecessor still cover the earlier records.
         return sampler_.list_evictable_records(ranges, versions.front().receipt_us);
-      }, only_lost);
+      });
   if (!eviction) return;
   claims_.evict_ranges(eviction->ranges);
   update_checkpoint();

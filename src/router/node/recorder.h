@@ -91,7 +91,8 @@ class Recorder {
   void evict_standby_entries();
   void release_standby_ranges(const RangesByHops& ranges);
   void stop_standby() { release_standby_ranges(claims_.get_standby_ranges()); }
-  void evict_moved_ranges(bool only_lost = false);
+  // `choose` is a method of RangeEvictionPolicy.
+  void evict_moved_ranges(decltype(&RangeEvictionPolicy::choose_eviction) choose);
   void limit_exporter_memory();
   void add_drop(const CaptureDrop& drop);
   void apply_boundary(int64_t boundary_us, int64_t now_us);

@@ -85,7 +85,7 @@ pb::RouterLoad measure_load(const Recorder& recorder) {
     load.add_flow_counts(std::llround(traffic.flow_count));
     load.add_new_flow_counts(std::llround(traffic.new_flow_count));
     if (claims.has_started_holding())
-      load.add_open_flow_counts(std::lround(traffic.flow_count - traffic.closed_flow_count));
+      load.add_open_flow_counts(std::lround(std::max(traffic.flow_count - traffic.closed_flow_count, 0.0)));
   });
   if (claims.has_started_holding()) write_held_ranges(claims, load);
   return load;

@@ -4,7 +4,6 @@
 #include <utility>
 
 #include "common/base/hash_ranges.h"
-#include "common/base/tune.h"
 #include "router/sampling/standby_eviction.h"
 
 namespace flowstitch::router {
@@ -55,58 +54,21 @@ class RangeEvictionSearch {
                         });
   }
 
-  // Its new owner has probably held such a range as standby for the whole epoch.
-  std::optional<RangeEviction> find_whole_lost_ranges(size_t first_kept_index) const {
-    const RangesByHops kept = unite_version_ranges(versions_.subspan(first_kept_index));
-    if (!TUNE("FAR", 1)) return find_outside(kept, HashSpaceEnd::kTop,
-                        [](const EvictableRecord& /*record*/) { return true; });
-    const RangesByHops lost = subtract_context_ranges(epoch_ranges_, kept);
-    if (lost.empty()) return std::nullopt;
-    const std::vector<EvictableRecord> records = list_records_(lost);
+  std::optional<RangeEviction> find_farthest_lost_ranges() const {
+    const RangesByHops& own_ranges = versions_.back().version->ranges;
+    const RangesByHops lost_ranges = subtract_context_ranges(epoch_ranges_, own_ranges);
+    if (lost_ranges.empty()) return std::nullopt;
+    const std::vector<EvictableRecord> records = list_records_(lost_ranges);
     if (records.size() <= record_count_ / kMinRangeEvictionDivisor) return std::nullopt;
-    std::vector<StandbyEntry> sample;
-    for (const EvictableRecord& record : records) sample.push_back({record.hops, record.position});
-    RangeEviction eviction{intersect_context_ranges(lost, find_farthest_ranges(sample, std::min(1.0, 1.0 * record_count_ / records.size()), kept))};
+    std::vector<EntryPosition> positions;
+    positions.reserve(records.size());
+    for (const EvictableRecord& record : records) positions.push_back({record.hops, record.position});
+    const double share = static_cast<double>(record_count_) / static_cast<double>(records.size());
+    RangeEviction eviction{intersect_context_ranges(lost_ranges, find_farthest_ranges(positions, std::min(share, 1.0), own_ranges))};
     for (const EvictableRecord& record : records) {
       const auto entry = eviction.ranges.find(record.hops);
-      if (entry != eviction.ranges.end() && contains_hash(entry->second, record.position)) eviction.slots.push_back(record.slot);
-    }
-    return eviction;
-  }
-
-  // The same share of each of the newest version's ranges, at the ends that neighbors hold as standby.
-  std::optional<RangeEviction> find_range_ends(double max_depth) const {
-    const RangesByHops& owned = versions_.back().version->ranges;
-    const auto list_ends = [&](double depth) {
-      RangesByHops ends;
-      for (const auto& [hops, ranges] : owned) {
-        HashRanges result;
-        for (const auto [begin, end] : ranges) {
-          const bool has_lower = begin > 0;
-          const bool has_upper = end < kHashSpaceSize || !has_lower;
-          const auto length = static_cast<uint64_t>(depth * static_cast<double>(end - begin) / (has_lower + has_upper));
-          if (has_lower) result.push_back({begin, begin + length});
-          if (has_upper) result.push_back({end - length, end});
-        }
-        ends[hops] = normalize_ranges(result);
-      }
-      return ends;
-    };
-    const std::vector<EvictableRecord> records = list_records_(list_ends(max_depth));
-    const size_t count = record_count_ / TUNE("TD", 2) + 1;
-    if (records.size() <= count) return std::nullopt;
-    std::vector<std::pair<double, uint32_t>> depths;
-    for (const EvictableRecord& record : records) {
-      const auto [begin, end] = *std::ranges::upper_bound(owned.at(record.hops), uint64_t{record.position}, {}, &HashRange::end);
-      const bool has_lower = begin > 0;
-      const bool has_upper = end < kHashSpaceSize || !has_lower;
-      const uint64_t distance = std::min(has_lower ? record.position - begin : UINT64_MAX, has_upper ? end - 1 - record.position : UINT64_MAX);
-      depths.emplace_back(static_cast<double>(distance + 1) * (has_lower + has_upper) / static_cast<double>(end - begin), 0);
-    }
-    std::ranges::nth_element(depths, depths.begin() + count);
-    RangeEviction eviction{list_ends(std::min(depths[count].first, max_depth))};
-    for (const EvictableRecord& record : records) {
-      if (contains_hash(eviction.ranges[record.hops], record.position)) eviction.slots.push_back(record.slot);
+      if (entry != eviction.ranges.end() && contains_hash(entry->second, record.position))
+        eviction.slots.push_back(record.slot);
     }
     return eviction;
   }
@@ -161,39 +123,54 @@ RangeEvictionPolicy::RangeEvictionPolicy(const Timing& timing, uint32_t record_b
       full_epoch_count_(kLastingOverloadEpochCount) {}
 
 void RangeEvictionPolicy::close_epoch(size_t record_count) {
+  exhausted_version_ = 0;
   if (record_count == 0) return;
   full_epoch_count_ = std::exchange(was_full_, false) ? full_epoch_count_ + 1 : 0;
 }
 
+// Doubling bounds the number of scans in a flood.
+size_t RangeEvictionPolicy::choose_record_count(int64_t now_us) const {
+  return std::max(usual_record_count_, is_repeat(now_us) ? 2 * last_record_count_ : 0);
+}
+
+std::optional<RangeEviction> RangeEvictionPolicy::choose_lost_ranges(
+    int64_t now_us, std::span<const ReceivedVersion> versions, const RecordLister& list_records) {
+  // A version for the next epoch takes no range from the open one.
+  while (!versions.empty() && versions.back().version->grant_from_us > now_us)
+    versions = versions.first(versions.size() - 1);
+  if (versions.size() < 2 || versions.back().version->grant_from_us == 0 ||
+      versions.back().version->number == exhausted_version_) {
+    return std::nullopt;
+  }
+  std::optional<RangeEviction> eviction =
+      RangeEvictionSearch(now_us, versions, choose_record_count(now_us), list_records).find_farthest_lost_ranges();
+  if (eviction) {
+    last_attempt_us_ = now_us;
+    last_record_count_ = eviction->slots.size();
+  } else {
+    exhausted_version_ = versions.back().version->number;
+  }
+  return eviction;
+}
+
 std::optional<RangeEviction> RangeEvictionPolicy::choose_eviction(
-    int64_t now_us, std::span<const ReceivedVersion> versions, const RecordLister& list_records, bool only_lost) {
-  // Doubling bounds the number of scans in a flood.
-  const size_t record_count =
-      std::max(usual_record_count_, is_repeat(now_us) ? 2 * last_record_count_ : 0);
+    int64_t now_us, std::span<const ReceivedVersion> versions, const RecordLister& list_records) {
+  const size_t record_count = choose_record_count(now_us);
   was_full_ = true;
   last_attempt_us_ = now_us;
   last_record_count_ = 0;
-  while (!versions.empty() && versions.back().version->grant_from_us > now_us) versions = versions.first(versions.size() - 1);
-  if (versions.empty()) return std::nullopt;
+  if (versions.size() < 2) return std::nullopt;
 
   const RangeEvictionSearch search(now_us, versions, record_count, list_records);
   std::optional<RangeEviction> eviction;
-  if (TUNE("LOST", 1) == 1) eviction = search.find_whole_lost_ranges(versions.size() - 1);
-  if (full_epoch_count_ >= kLastingOverloadEpochCount ? !eviction : TUNE("LOST", 1) == 2) {
+  if (full_epoch_count_ >= kLastingOverloadEpochCount) {
     // By the cutover, nearly all routers have a version. At this router's receipt, about half have.
     eviction = search.find_in_lost_ranges([](const ReceivedVersion& entry) {
       return std::max(entry.receipt_us, entry.version->cutover_us);
     });
     if (!eviction) eviction = search.find_in_lost_ranges(std::mem_fn(&ReceivedVersion::receipt_us));
   }
-  if (!eviction && TUNE("LOST", 1) == 2) eviction = search.find_whole_lost_ranges(versions.size() - 1);
-  const char* kind = "lost";  // DEBUG
-  if (!eviction) kind = "gained";  // DEBUG
-  if (!eviction && only_lost) {last_attempt_us_ = 0; return eviction;}
-  if (!eviction && TUNE("GAINED", 1)) eviction = search.find_in_gained_ranges();
-  if (!eviction) kind = "trim";  // DEBUG
-  if (!eviction && TUNE("TRIM", 0) > 0) eviction = search.find_range_ends(TUNE("TRIM", 0));
-  if (TUNE("DBG", 0)) fprintf(stderr, "EV %p t=%.1f v%u %s %zu\n", (void*)this, now_us % 60000000 / 1e6, versions.back().version->number, eviction ? kind : "shed", eviction ? eviction->slots.size() : 0);  // DEBUG
+  if (!eviction) eviction = search.find_in_gained_ranges();
   if (eviction) last_record_count_ = eviction->slots.size();
   return eviction;
 }

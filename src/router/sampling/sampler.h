@@ -101,7 +101,7 @@ class Sampler {
   // Makes the optional records in `standby_ranges` standby entries.
   void convert_optional_records(const RangesByHops& standby_ranges);
   // About a thousand of them. Empty only if there are none.
-  std::vector<StandbyEntry> sample_standby_entries() const;
+  std::vector<EntryPosition> sample_standby_entries() const;
   // Must precede the export and the audit list of an epoch. Only start_epoch may change the table afterwards.
   void discard_standby_entries();
 
@@ -142,6 +142,7 @@ class Sampler {
   uint32_t get_optional_record_count() const { return optional_record_count_; }
   // Those beyond the usual shares of the flood prefixes.
   uint32_t count_flood_records() const { return shedder_.count_evictable_flood_records(); }
+  bool is_shedding() const { return shedder_.is_shedding(); }
   // Of the flows outside the flood prefixes.
   double get_retained_share() const { return shedder_.get_retained_share(); }
   const Refusals& get_refusals() const { return shedder_.get_refusals(); }

@@ -49,9 +49,9 @@ void Sampler::convert_optional_records(const RangesByHops& standby_ranges) {
   });
 }
 
-std::vector<StandbyEntry> Sampler::sample_standby_entries() const {
+std::vector<EntryPosition> Sampler::sample_standby_entries() const {
   constexpr uint32_t kSampleSize = 1024;
-  std::vector<StandbyEntry> sample;
+  std::vector<EntryPosition> sample;
   for (uint32_t step = standby_count_ / kSampleSize + 1; sample.empty() && step > 0; step /= 2) {
     for (SlotIndex slot = 0; slot < table_.get_used_slot_count(); slot += step) {
       if (table_.has_record(slot) && table_.is_standby(slot)) {

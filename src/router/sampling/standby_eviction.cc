@@ -24,8 +24,9 @@ uint64_t measure_distance(const HashRanges& ranges, uint64_t position) {
   return distance;
 }
 
-// The hashes for which measure_distance is at least `distance`, which must be positive.
+// The hashes for which measure_distance is at least `distance`.
 HashRanges list_distant_hashes(HashRanges ranges, uint64_t distance) {
+  if (distance == 0) return get_all_hashes();
   if (ranges.empty()) return {{distance - std::min(distance, kHashSpaceSize), kHashSpaceSize}};
   for (HashRange& range : ranges) {
     range = {range.begin - std::min(range.begin, distance - 1),
@@ -42,7 +43,7 @@ size_t compute_standby_eviction_count(size_t standby_count, size_t record_budget
                     record_budget / kMaxStandbyEvictionDivisor + 1);
 }
 
-RangesByHops find_farthest_ranges(std::span<const StandbyEntry> sample, double evicted_share,
+RangesByHops find_farthest_ranges(std::span<const EntryPosition> sample, double evicted_share,
                                   const RangesByHops& own_ranges) {
   const HashRanges no_ranges;
   const auto get_ranges = [&](uint32_t hops) -> const HashRanges& {

@@ -8,7 +8,8 @@
 
 namespace flowstitch::router {
 
-struct StandbyEntry {
+// Of a standby entry or a record.
+struct EntryPosition {
   uint32_t hops = 0;
   uint32_t position = 0;  // In the hash space.
 };
@@ -17,8 +18,8 @@ struct StandbyEntry {
 size_t compute_standby_eviction_count(size_t standby_count, size_t record_budget);
 
 // Returns ranges that hold the share `evicted_share` of `sample`, which must not be empty. A context
-// without such an entry keeps all of its standby ranges, because they take almost no slots.
-RangesByHops find_farthest_ranges(std::span<const StandbyEntry> sample, double evicted_share,
+// without such an entry is absent, because its ranges take almost no slots.
+RangesByHops find_farthest_ranges(std::span<const EntryPosition> sample, double evicted_share,
                                   const RangesByHops& own_ranges);
 
 }  // namespace flowstitch::router
