@@ -30,8 +30,9 @@ void add_role_options(CLI::App& command, controller::ControllerNodeOptions& opti
       ->check(CLI::Range(1, 64));
   command.add_flag("--epoch-boundary-versions", config.cuts_over_at_epoch_boundaries,
                    "Start versions only on epoch boundaries; misses more flows in surges");
-  command.add_flag("!--no-standby", config.uses_standby,
-                   "Let routers hold no standby entries; saves their CPU time, but misses more flows in surges");
+  command.add_flag(
+      "!--no-standby", config.uses_standby,
+      "Let routers hold no standby entries; saves their CPU time, but misses more flows in surges");
 }
 
 namespace {

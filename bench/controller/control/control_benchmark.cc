@@ -1,7 +1,8 @@
 // Runs a production controller and the routers' tables in simulated time, on the flows, forwarding,
 // link events and surges of a scenario. Node faults are ignored. Prints one CSV row per epoch.
 //
-// Usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [cap-0] [no-standby] [parallel] [offline]
+// Usage: control_benchmark SCENARIO [boundary] [demands] [overlap] [cap-0] [no-standby] [parallel]
+// [offline]
 //
 // `offline` prints the missing share of the offline plan instead, which is the reference for
 // regret. `parallel` gives the planner 8 threads. Standard error gets the log and the delays.
@@ -98,7 +99,8 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
                           .record_budgets = scenario.record_budgets,
                           .edge_routers = list_edge_routers(scenario.demands),
                           .planner = parse_options(flags),
-                          .cuts_over_at_epoch_boundaries = flags.contains("boundary"), .uses_standby = !flags.contains("no-standby")};
+                          .cuts_over_at_epoch_boundaries = flags.contains("boundary"),
+                          .uses_standby = !flags.contains("no-standby")};
   if (get_report_interval_us(config.timing) % kMillisecondUs != 0) {
     throw InputError(
         "the model needs a report interval of whole milliseconds, not {} us; change epoch_seconds",
@@ -128,8 +130,8 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
     const pb::VersionInfo newest = *cluster.get_status().versions().rbegin();
     fmt::print("{:.6f},{:.4f},{:.6f},{},{:.4f},{:.6f},{:.6f},{:.4f}\n", result.missing_share,
                result.extra_record_share, result.ingress_only_missing_share, newest.version(),
-               newest.min_coverage(), result.free_slot_share,
-               result.duplicate_slot_share, result.min_steady_coverage);
+               newest.min_coverage(), result.free_slot_share, result.duplicate_slot_share,
+               result.min_steady_coverage);
     fflush(stdout);
   }
   cluster.run_epochs(0.5);

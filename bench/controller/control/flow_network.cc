@@ -20,7 +20,8 @@ FlowNetwork::FlowNetwork(const testbed::Scenario& scenario, int64_t start_us)
       routes_(scenario),
       forwarding_(scenario, routes_) {
   for (const uint32_t budget : scenario.record_budgets)
-    tables_.emplace_back(scenario.get_timing(), budget, scenario.epoch_us * (start_us / scenario.epoch_us - 1));
+    tables_.emplace_back(scenario.get_timing(), budget,
+                         scenario.epoch_us * (start_us / scenario.epoch_us - 1));
   open_epoch();
 }
 
@@ -33,7 +34,8 @@ void FlowNetwork::open_epoch() {
     const testbed::PacketTrain train = model_.make_train(cohort, flow_id, epoch_index);
     const uint32_t packet_count = std::min(train.packet_count, kMaxModelPacketCount);
     for (uint32_t index = 0; index < packet_count; ++index) {
-      packets_.push_back({start_us_ + train.get_time_us(index * train.packet_count / packet_count), flow_index});
+      packets_.push_back(
+          {start_us_ + train.get_time_us(index * train.packet_count / packet_count), flow_index});
     }
   });
   std::ranges::sort(packets_, std::greater{}, &ModelPacket::time_us);
@@ -52,16 +54,19 @@ void FlowNetwork::close_epoch() {
   // Of a flow's records, those in full tables count as the duplicates.
   std::vector<RouterId> routers(tables_.size());
   std::iota(routers.begin(), routers.end(), 0);
-  std::ranges::partition(routers, [&](RouterId router) { return !tables_[router].get_closed_table().has_refused; });
+  std::ranges::partition(
+      routers, [&](RouterId router) { return !tables_[router].get_closed_table().has_refused; });
   for (const RouterId router : routers) {
     const ClosedTable& table = tables_[router].get_closed_table();
     const double budget = scenario_.record_budgets[router];
     const double full_slot_share = table.has_refused ? flow_share : 0;
-    result.free_slot_share += full_slot_share * (budget - static_cast<double>(table.flow_ids.size()));
+    result.free_slot_share +=
+        full_slot_share * (budget - static_cast<double>(table.flow_ids.size()));
     result.ingress_only_missing_share +=
         flow_share * std::max(ingress_counts[router] - budget, 0.0);
     for (const uint64_t flow_id : table.flow_ids) {
-      const auto flow_index = std::ranges::lower_bound(flows_, flow_id, {}, &Flow::id) - flows_.begin();
+      const auto flow_index =
+          std::ranges::lower_bound(flows_, flow_id, {}, &Flow::id) - flows_.begin();
       if (is_recorded[flow_index]) {
         result.extra_record_share += flow_share;
         result.duplicate_slot_share += full_slot_share;
@@ -82,7 +87,8 @@ void FlowNetwork::advance_time(int64_t now_us) {
   }
   for (ModelTable& table : tables_) table.process_packets(now_us);
   if (results_.size() == scenario_.epoch_count ||
-      now_us - start_us_ < scenario_.get_epoch_span(results_.size()).end_us) return;
+      now_us - start_us_ < scenario_.get_epoch_span(results_.size()).end_us)
+    return;
   close_epoch();
   if (results_.size() < scenario_.epoch_count) open_epoch();
 }

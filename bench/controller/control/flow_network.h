@@ -66,7 +66,7 @@ class FlowNetwork : public LoadSource {
   testbed::RouteTimeline routes_;
   testbed::Forwarding forwarding_;
   std::deque<ModelTable> tables_;
-  std::vector<Flow> flows_;  // Ascending by id.
+  std::vector<Flow> flows_;           // Ascending by id.
   std::vector<ModelPacket> packets_;  // The rest of the open epoch, by descending time.
   std::vector<testbed::PacketHop> hops_;
   std::vector<EpochResult> results_;

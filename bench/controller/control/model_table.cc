@@ -18,7 +18,8 @@ constexpr uint64_t kAddressMultiplier = 0x9E3779B97F4A7C15;
 }  // namespace
 
 ModelTable::ModelTable(const Timing& timing, uint32_t record_budget, int64_t start_us)
-    : exporter_({.timing = timing}, /*uses_threads=*/false, [](auto&&...) {}, [](auto&&...) {}),
+    : exporter_(
+          {.timing = timing}, /*uses_threads=*/false, [](auto&&...) {}, [](auto&&...) {}),
       recorder_({.sampler = {.record_budget = record_budget,
                              .max_context_count = 16384,
                              .measurement = {.timing = timing}},

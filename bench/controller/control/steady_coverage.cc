@@ -30,7 +30,8 @@ Owner sample_claims(std::span<const Claim> claims, int64_t start_us, int64_t epo
     for (int64_t index = 0; index < kSampledTimeCount; ++index) {
       const int64_t time_us = start_us + index * (epoch_us - 1) / (kSampledTimeCount - 1);
       if (time_us < claim.begin_us || time_us >= claim.end_us) continue;
-      for (uint64_t slice = (claim.range.begin + kWidth - 1) / kWidth; slice * kWidth < claim.range.end; ++slice)
+      for (uint64_t slice = (claim.range.begin + kWidth - 1) / kWidth;
+           slice * kWidth < claim.range.end; ++slice)
         owner.hashes[index].set(slice);
     }
   }

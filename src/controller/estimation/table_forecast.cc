@@ -98,8 +98,11 @@ class TableForecaster {
 
   bool has_holdings() const {
     const auto has_any = [](const TableState& table) { return !table.holdings.empty(); };
-    const auto lacks_all = [this](const TableState& table) { return table.lacks_holdings && is_open(table); };
-    return std::ranges::any_of(input_.tables, has_any) && std::ranges::none_of(input_.tables, lacks_all);
+    const auto lacks_all = [this](const TableState& table) {
+      return table.lacks_holdings && is_open(table);
+    };
+    return std::ranges::any_of(input_.tables, has_any) &&
+           std::ranges::none_of(input_.tables, lacks_all);
   }
 
   // A table can erase every range that it loses, so nothing is committed.
@@ -116,12 +119,15 @@ class TableForecaster {
     double open_count = 1;
     for (const TrafficEstimate& traffic : input_.traffic) {
       const ReportedHolding holding = find_holding(traffic.context);
-      const double unreported_count = count_for_former_owner(unreported[traffic.context.router], traffic).open;
-      const EpochCounts counts{holding.open_flow_count + unreported_count, count_for_new_owner(whole, traffic).next};
+      const double unreported_count =
+          count_for_former_owner(unreported[traffic.context.router], traffic).open;
+      const EpochCounts counts{holding.open_flow_count + unreported_count,
+                               count_for_new_owner(whole, traffic).next};
       forecast_.contexts.push_back({counts});
-      forecast_.holdings.push_back({SliceMask(holding.slices),
-                                    std::max(counts.open - count_for_new_owner(gained, traffic).open, 0.0),
-                                    holding.unheld_time_share});
+      forecast_.holdings.push_back(
+          {SliceMask(holding.slices),
+           std::max(counts.open - count_for_new_owner(gained, traffic).open, 0.0),
+           holding.unheld_time_share});
       future_count += unreported_count;
       open_count += counts.open;
     }
@@ -225,7 +231,8 @@ class TableForecaster {
 }  // namespace
 
 TableState read_table_state(const pb::RouterLoad& load) {
-  TableState table{load.time_us(), load.record_count(), load.record_budget(), load.retained_share()};
+  TableState table{load.time_us(), load.record_count(), load.record_budget(),
+                   load.retained_share()};
   table.lacks_holdings = !has_held_slices(load);
   for (int index = 0; !table.lacks_holdings && index < load.hops_size(); ++index) {
     const float share = load.unheld_time_shares(index);
@@ -251,7 +258,8 @@ RangeAssignment unite_assignments(const RangeAssignment& left, const RangeAssign
 
 Forecast forecast_tables(const ForecastInput& input) {
   TableForecaster forecaster(input);
-  return forecaster.has_holdings() ? forecaster.build_standby_forecast() : forecaster.build_forecast();
+  return forecaster.has_holdings() ? forecaster.build_standby_forecast()
+                                   : forecaster.build_forecast();
 }
 
 }  // namespace flowstitch::controller

@@ -58,7 +58,8 @@ struct ForecastInput {
 };
 
 // Assumes that rates stay as they are. Forecast::contexts has one entry for each of
-// `input.traffic`. It counts on standby if all routers that have reported in the open epoch state their holdings.
+// `input.traffic`. It counts on standby if all routers that have reported in the open epoch state
+// their holdings.
 Forecast forecast_tables(const ForecastInput& input);
 
 }  // namespace flowstitch::controller

@@ -191,7 +191,8 @@ Forecast Replanner::make_forecast(const PlanRequest& request,
   const double delivery_share =
       static_cast<double>(request.delivery_us) / static_cast<double>(config_.timing.epoch_us);
   forecast.rerouted_flow_share = rerouted_share_ * delivery_share;
-  forecast.relative_error = (is_overloaded ? kOverloadForecastError : kForecastError) * forecast.uncertain_share;
+  forecast.relative_error =
+      (is_overloaded ? kOverloadForecastError : kForecastError) * forecast.uncertain_share;
   return forecast;
 }
 

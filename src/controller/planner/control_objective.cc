@@ -35,8 +35,8 @@ ControlObjective::ControlObjective(const PlanningProblem& problem, const Forecas
   }
 }
 
-TableLoad ControlObjective::compute_context_load(ContextId id, double width,
-double moved_width, double unheld_count) const {
+TableLoad ControlObjective::compute_context_load(ContextId id, double width, double moved_width,
+                                                 double unheld_count) const {
   const ContextForecast& forecast = costs_.contexts[id];
   TableLoad load{forecast.remaining_counts * width + forecast.move_counts * moved_width};
   load.record_counts.open -= unheld_count;

@@ -47,7 +47,8 @@ class ControlObjective {
 
   // `moved_width` is the part of `width` that the context does not hold yet.
   // `unheld_count` is a result of count_unheld_flows.
-  TableLoad compute_context_load(ContextId id, double width, double moved_width, double unheld_count = 0) const;
+  TableLoad compute_context_load(ContextId id, double width, double moved_width,
+                                 double unheld_count = 0) const;
   // The flows of the open epoch in `mask` that the context would not get, even as their owner.
   double count_unheld_flows(ContextId id, const SliceMask& mask) const {
     if (costs_.holdings.empty()) return 0;
@@ -95,7 +96,7 @@ class ControlObjective {
   const PathSample& paths_;
   CostModel costs_;
   RangesByContext held_ranges_;
-  SliceMasks active_masks_;  // The same as slices.
+  SliceMasks active_masks_;       // The same as slices.
   double flow_count_ = 0;         // In one epoch, by the traffic matrix.
   double unplanned_flow_share_;   // Discarded, on a detour or rerouted.
   EpochCounts remaining_shares_;  // The part of flow_count_ that appears after the deactivation.

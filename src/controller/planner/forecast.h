@@ -35,24 +35,28 @@ struct ContextHolding {
   SliceMask held_mask;  // Held for the whole open epoch.
   // The flows of the open epoch that end before a version that is published now arrives.
   double past_count = 0;
-  double unheld_time_share = 1;  // Of those flows, the share that other slices of active versions lack.
+  double unheld_time_share =
+      1;  // Of those flows, the share that other slices of active versions lack.
 
   // The share of the hash space for which an owner of `mask` lacks `past_count`.
   double compute_unheld_width(const SliceMask& mask, const SliceMask& active_mask) const {
     const SliceMask unheld = mask & ~held_mask;
     if (unheld.is_empty()) return 0;
-    return (unheld.count_slices() - (1 - unheld_time_share) * (unheld & active_mask).count_slices()) / kSliceCount;
+    return (unheld.count_slices() -
+            (1 - unheld_time_share) * (unheld & active_mask).count_slices()) /
+           kSliceCount;
   }
 };
 
 struct Forecast {
   std::vector<ContextForecast> contexts;  // One for each entry of PlanInput::loads.
-  std::vector<ContextHolding> holdings;  // The same with standby, else empty.
+  std::vector<ContextHolding> holdings;   // The same with standby, else empty.
   // By router, the flows that its table is offered until the deactivation, whatever the version
   // says.
   std::vector<EpochCounts> committed_counts;
   double distinct_share = 1;  // Of all committed records, the share that is no duplicate.
-  double uncertain_share = 1;  // Of the open epoch's remaining_counts, the share that is still to come.
+  double uncertain_share =
+      1;  // Of the open epoch's remaining_counts, the share that is still to come.
   double relative_error = 0;  // The standard deviation of a table's load after the deactivation.
   double rerouted_flow_share = 0;  // At any instant, the flows on routes that no version has yet.
   double extra_record_cost = 0;    // Of each duplicate that a move causes, in flows.

@@ -104,7 +104,8 @@ class LevelDescent {
     trial_cost_ += start.move_cost * (added_rise + added_fall);
     for (const LevelTerm& term : model_.terms[variable]) {
       const double unheld_count = term.count_unheld_flows(after) - term.count_unheld_flows(before);
-      get_trial_load(term.router) += term.counts_per_rise * added_rise + term.counts_per_fall * added_fall + EpochCounts{-unheld_count};
+      get_trial_load(term.router) += term.counts_per_rise * added_rise +
+                                     term.counts_per_fall * added_fall + EpochCounts{-unheld_count};
       trial_cost_ += kUnheldFlowCost * unheld_count;
     }
     if (model_.allows_inversion) add_trial_inversions(variable, after - before, tie_distance);

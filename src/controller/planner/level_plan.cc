@@ -94,7 +94,8 @@ Level measure_held_distance(const SliceMask& held_mask, Level level, int directi
 
 // For the range [begin, end) of a context between the variables of `upstream` and `downstream`.
 // Returns the past flows that the range lacks already.
-double add_unheld_rates(const ContextHolding& holding, Level begin, Level end, LevelTerm& upstream, LevelTerm& downstream) {
+double add_unheld_rates(const ContextHolding& holding, Level begin, Level end, LevelTerm& upstream,
+                        LevelTerm& downstream) {
   const double count = holding.past_count / kMaxLevel;
   if (count <= 0) return 0;
   // The ends of an empty range may move together, so its rates are linear and cancel.
@@ -108,9 +109,13 @@ double add_unheld_rates(const ContextHolding& holding, Level begin, Level end, L
       inward.count -= count;
     }
   };
-  add_rate(measure_held_distance(holding.held_mask, begin, -1), upstream.unheld_fall, downstream.unheld_fall);
-  add_rate(measure_held_distance(holding.held_mask, end, 1), downstream.unheld_rise, upstream.unheld_rise);
-  const auto round_level = [](Level level) { return (level * kSliceCount + kMaxLevel / 2 - 1) / kMaxLevel; };
+  add_rate(measure_held_distance(holding.held_mask, begin, -1), upstream.unheld_fall,
+           downstream.unheld_fall);
+  add_rate(measure_held_distance(holding.held_mask, end, 1), downstream.unheld_rise,
+           upstream.unheld_rise);
+  const auto round_level = [](Level level) {
+    return (level * kSliceCount + kMaxLevel / 2 - 1) / kMaxLevel;
+  };
   const SliceMask mask = SliceMask::make_interval(round_level(begin), round_level(end));
   return holding.past_count * holding.compute_unheld_width(mask, mask);
 }

@@ -72,7 +72,7 @@ class RouterCost {
 // The loads and costs from which a solver computes the cost of any ranges.
 struct CostModel {
   std::vector<ContextForecast> contexts;  // Indexed by ContextId; may omit the spare contexts.
-  std::vector<ContextHolding> holdings;  // The same with standby, else empty.
+  std::vector<ContextHolding> holdings;   // The same with standby, else empty.
   std::vector<RouterCost> routers;
   double extra_record_cost = 0;
 };

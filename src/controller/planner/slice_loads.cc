@@ -44,7 +44,8 @@ SliceLoads::SliceLoads(const ControlObjective& objective, const RangesByContext&
     pattern_counts_[id] = static_cast<int16_t>((masks[id] & ~cut_mask).count_slices());
     state_.tables[graph_.get_router(id)].load.add_load(
         objective.compute_context_load(id, owned.count * kSliceWidth,
-                                       compute_moved_width(id, owned), objective.count_unheld_flows(id, masks[id])),
+                                       compute_moved_width(id, owned),
+                                       objective.count_unheld_flows(id, masks[id])),
         1);
   }
   for (ContextId id = masks.size(); id < ranges.size(); ++id) {
@@ -170,7 +171,10 @@ double SliceLoads::apply_change(ContextId id, const SliceSet& slices, int sign) 
   const int count = sign * slices.count;
   path_values_[router] +=
       change.load.flow_counts.open -
-      objective_.compute_context_load(id, count * kSliceWidth, 0, sign * objective_.count_unheld_flows(id, slices.mask)).flow_counts.open;
+      objective_
+          .compute_context_load(id, count * kSliceWidth, 0,
+                                sign * objective_.count_unheld_flows(id, slices.mask))
+          .flow_counts.open;
   owned_counts_[id] = static_cast<int16_t>(owned_counts_[id] + count);
   if (!slices.is_cut) {
     pattern_counts_[id] = static_cast<int16_t>(pattern_counts_[id] + count);

@@ -11,8 +11,7 @@ void Recorder::start_standby() {
     return;
   }
   RangesByHops ranges;
-  if (holds_standby_ && !sampler_.is_shedding() &&
-      assignment_.get_key(epoch_ + 1) == hash_key_) {
+  if (holds_standby_ && !sampler_.is_shedding() && assignment_.get_key(epoch_ + 1) == hash_key_) {
     sampler_.visit_contexts(
         [&](uint32_t hops, const ContextTraffic& /*traffic*/) { ranges[hops] = get_all_hashes(); });
   }

@@ -25,7 +25,8 @@ RecorderOptions make_recorder_options(const RouterOptions& options, const Packet
   SamplerOptions sampler = options.sampler;
   sampler.measurement.timing = options.timing;
   sampler.measurement.port_names = source.get_port_names();
-  return {sampler, options.timing, options.incarnation, options.recovery_directory, options.holds_standby};
+  return {sampler, options.timing, options.incarnation, options.recovery_directory,
+          options.holds_standby};
 }
 
 // `reset-clock` leaves those of a crashed process. Exporting one would add the traffic of a wrong

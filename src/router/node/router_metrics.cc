@@ -11,7 +11,8 @@ void write_held_ranges(const ClaimLedger& claims, pb::RouterLoad& load) {
   for (const uint32_t hops : load.hops()) {
     const auto entry = held_ranges.find(hops);
     append_held_slices(entry == held_ranges.end() ? HashRanges() : entry->second, load);
-    load.add_unheld_time_shares(time_shares.contains(hops) ? static_cast<float>(time_shares.at(hops)) : 1);
+    load.add_unheld_time_shares(
+        time_shares.contains(hops) ? static_cast<float>(time_shares.at(hops)) : 1);
   }
 }
 
@@ -85,7 +86,8 @@ pb::RouterLoad measure_load(const Recorder& recorder) {
     load.add_flow_counts(std::llround(traffic.flow_count));
     load.add_new_flow_counts(std::llround(traffic.new_flow_count));
     if (claims.has_started_holding())
-      load.add_open_flow_counts(std::lround(std::max(traffic.flow_count - traffic.closed_flow_count, 0.0)));
+      load.add_open_flow_counts(
+          std::lround(std::max(traffic.flow_count - traffic.closed_flow_count, 0.0)));
   });
   if (claims.has_started_holding()) write_held_ranges(claims, load);
   return load;

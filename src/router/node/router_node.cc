@@ -55,7 +55,7 @@ RouterOptions get_router_options(const RouterNodeOptions& options, const Deploym
           .shard_seed = deployment.shard_seed,
           .shards = deployment.get_shard_layout(),
           .controller_count = static_cast<uint16_t>(deployment.controllers.size()),
- .holds_standby = options.holds_standby};
+          .holds_standby = options.holds_standby};
 }
 
 // A table is valid only under these settings.

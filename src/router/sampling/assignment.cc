@@ -9,7 +9,11 @@ namespace flowstitch::router {
 namespace {
 
 RouterVersionPointer decode_version(const pb::VersionRanges& message) {
-  RouterVersion version{message.version(), message.cutover_us(), {}, message.next_key_version(), message.grant_from_us()};
+  RouterVersion version{message.version(),
+                        message.cutover_us(),
+                        {},
+                        message.next_key_version(),
+                        message.grant_from_us()};
   for (auto& [context, ranges] : decode_range_table(kNoRouter, message.ranges())) {
     version.ranges[pack_hops(context.previous, context.next)] = normalize_ranges(std::move(ranges));
   }

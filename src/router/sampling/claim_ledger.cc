@@ -52,7 +52,8 @@ void ClaimLedger::inherit_claims(std::vector<Claim> claims) {
   ++revision_;
 }
 
-std::vector<StandbyGrant> ClaimLedger::apply_assignment(const RouterAssignment& assignment, int64_t now_us) {
+std::vector<StandbyGrant> ClaimLedger::apply_assignment(const RouterAssignment& assignment,
+                                                        int64_t now_us) {
   if (assignment.versions.empty()) return {};
   const auto former_grant_count = std::ssize(grants_);
   if (claims_.empty()) recording_since_us_ = now_us;
@@ -75,7 +76,8 @@ std::vector<StandbyGrant> ClaimLedger::apply_assignment(const RouterAssignment& 
 }
 
 void ClaimLedger::add_claim(const RouterVersionPointer& version, int64_t now_us) {
-  if (RangesByHops granted = intersect_context_ranges(standby_ranges_, version->ranges); !granted.empty()) {
+  if (RangesByHops granted = intersect_context_ranges(standby_ranges_, version->ranges);
+      !granted.empty()) {
     const int64_t since_us = held_since_us_.value_or(now_us);
     const int64_t begin_us =
         version->grant_from_us == 0 ? now_us : std::clamp(version->grant_from_us, since_us, now_us);
@@ -103,7 +105,8 @@ RangesByHops ClaimLedger::unite_admitting_ranges() const {
 void ClaimLedger::start_holding(const RangesByHops& ranges, int64_t now_us) {
   held_since_us_ = now_us;
   held_ranges_ = unite_admitting_ranges();
-  standby_ranges_ = subtract_context_ranges(subtract_context_ranges(ranges, held_ranges_), evicted_ranges_);
+  standby_ranges_ =
+      subtract_context_ranges(subtract_context_ranges(ranges, held_ranges_), evicted_ranges_);
   held_ranges_ = subtract_context_ranges(held_ranges_, evicted_ranges_);
   add_context_ranges(standby_ranges_, held_ranges_);
 }
@@ -118,9 +121,11 @@ std::map<uint32_t, double> ClaimLedger::compute_unheld_time_shares(int64_t now_u
   std::map<uint32_t, double> shares;
   const int64_t since_us = held_since_us_.value_or(now_us);
   if (since_us >= now_us) return shares;
-  for (const auto& [hops, unheld] : subtract_context_ranges(claims_.back().version->ranges, held_ranges_)) {
+  for (const auto& [hops, unheld] :
+       subtract_context_ranges(claims_.back().version->ranges, held_ranges_)) {
     const auto evicted = evicted_ranges_.find(hops);
-    HashRanges ranges = evicted == evicted_ranges_.end() ? unheld : subtract_ranges(unheld, evicted->second);
+    HashRanges ranges =
+        evicted == evicted_ranges_.end() ? unheld : subtract_ranges(unheld, evicted->second);
     double claimed_share = 0;  // Of the hash space, weighted by time.
     int64_t end_us = now_us;
     for (auto claim = claims_.rbegin(); claim != claims_.rend() && !ranges.empty(); ++claim) {
@@ -159,7 +164,8 @@ bool ClaimLedger::revoke_optional_claims(bool keeps_as_standby) {
   if (revision_ == former_revision) return false;
   const RangesByHops unclaimed = subtract_context_ranges(held_ranges_, unite_admitting_ranges());
   if (keeps_as_standby) standby_ranges_ = unclaimed;
-  held_ranges_ = subtract_context_ranges(held_ranges_, subtract_context_ranges(unclaimed, standby_ranges_));
+  held_ranges_ =
+      subtract_context_ranges(held_ranges_, subtract_context_ranges(unclaimed, standby_ranges_));
   return true;
 }
 
@@ -212,7 +218,8 @@ std::vector<EffectiveClaim> ClaimLedger::list_effective_claims() const {
     if (!evicted_ranges_.empty())
       append_claim(subtract_context_ranges(ranges, results.back().ranges), true);
   }
-  if (!standby_ranges_.empty()) results.push_back({.ranges = standby_ranges_, .state = ClaimState::kStandby});
+  if (!standby_ranges_.empty())
+    results.push_back({.ranges = standby_ranges_, .state = ClaimState::kStandby});
   return results;
 }
 

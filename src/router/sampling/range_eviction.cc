@@ -62,9 +62,11 @@ class RangeEvictionSearch {
     if (records.size() <= record_count_ / kMinRangeEvictionDivisor) return std::nullopt;
     std::vector<EntryPosition> positions;
     positions.reserve(records.size());
-    for (const EvictableRecord& record : records) positions.push_back({record.hops, record.position});
+    for (const EvictableRecord& record : records)
+      positions.push_back({record.hops, record.position});
     const double share = static_cast<double>(record_count_) / static_cast<double>(records.size());
-    RangeEviction eviction{intersect_context_ranges(lost_ranges, find_farthest_ranges(positions, std::min(share, 1.0), own_ranges))};
+    RangeEviction eviction{intersect_context_ranges(
+        lost_ranges, find_farthest_ranges(positions, std::min(share, 1.0), own_ranges))};
     for (const EvictableRecord& record : records) {
       const auto entry = eviction.ranges.find(record.hops);
       if (entry != eviction.ranges.end() && contains_hash(entry->second, record.position))
@@ -118,7 +120,8 @@ class RangeEvictionSearch {
 }  // namespace
 
 RangeEvictionPolicy::RangeEvictionPolicy(const Timing& timing, uint32_t record_budget)
-    : attempt_interval_us_(timing.epoch_us / kRangeEvictionAttemptsPerEpoch),
+    : timing_(timing),
+      attempt_interval_us_(timing.epoch_us / kRangeEvictionAttemptsPerEpoch),
       usual_record_count_(record_budget / kRangeEvictionDivisor + 1),
       full_epoch_count_(kLastingOverloadEpochCount) {}
 
@@ -135,20 +138,24 @@ size_t RangeEvictionPolicy::choose_record_count(int64_t now_us) const {
 
 std::optional<RangeEviction> RangeEvictionPolicy::choose_lost_ranges(
     int64_t now_us, std::span<const ReceivedVersion> versions, const RecordLister& list_records) {
+  const Epoch epoch = timing_.get_epoch(now_us - 1);  // The packets so far precede `now_us`.
   // A version for the next epoch takes no range from the open one.
-  while (!versions.empty() && versions.back().version->grant_from_us > now_us)
+  while (!versions.empty() && versions.back().version->grant_from_us >= timing_.get_end_us(epoch))
     versions = versions.first(versions.size() - 1);
-  if (versions.size() < 2 || versions.back().version->grant_from_us == 0 ||
-      versions.back().version->number == exhausted_version_) {
+  if (versions.size() < 2) return std::nullopt;
+  const RouterVersion& newest = *versions.back().version;
+  if (newest.grant_from_us == 0 || newest.grant_from_us > timing_.get_start_us(epoch) ||
+      newest.number == exhausted_version_) {
     return std::nullopt;
   }
   std::optional<RangeEviction> eviction =
-      RangeEvictionSearch(now_us, versions, choose_record_count(now_us), list_records).find_farthest_lost_ranges();
+      RangeEvictionSearch(now_us, versions, choose_record_count(now_us), list_records)
+          .find_farthest_lost_ranges();
   if (eviction) {
     last_attempt_us_ = now_us;
     last_record_count_ = eviction->slots.size();
   } else {
-    exhausted_version_ = versions.back().version->number;
+    exhausted_version_ = newest.number;
   }
   return eviction;
 }

@@ -46,7 +46,8 @@ class RangeEvictionPolicy {
   // With standby, a full table tries this first. The new owner of a lost range has probably held
   // it for the whole epoch, so all of its records go. Ranges near the own ones stay longest,
   // because a later version may return them. After an empty result, it waits for a new version.
-  std::optional<RangeEviction> choose_lost_ranges(int64_t now_us, std::span<const ReceivedVersion> versions,
+  std::optional<RangeEviction> choose_lost_ranges(int64_t now_us,
+                                                  std::span<const ReceivedVersion> versions,
                                                   const RecordLister& list_records);
   void close_epoch(size_t record_count);
 
@@ -56,13 +57,15 @@ class RangeEvictionPolicy {
   // The number of records that an eviction at `now_us` is to free.
   size_t choose_record_count(int64_t now_us) const;
 
+  Timing timing_;
   int64_t attempt_interval_us_;
   size_t usual_record_count_;
   size_t full_epoch_count_;  // In a row, before the open one.
   bool was_full_ = false;    // In the open epoch.
   int64_t last_attempt_us_ = 0;
   size_t last_record_count_ = 0;
-  uint32_t exhausted_version_ = 0;  // The newest one at the last empty result of choose_lost_ranges.
+  uint32_t exhausted_version_ =
+      0;  // The newest one at the last empty result of choose_lost_ranges.
 };
 
 }  // namespace flowstitch::router

@@ -110,7 +110,8 @@ void RecordStore::undo_interrupted_write() {
 void RecordStore::rebuild_free_lists(size_t context_count) {
   std::vector<bool> is_used(header_->last_used_node + 1);
   for (SlotIndex slot = used_slot_count_; slot-- > 0;) {
-    if (slots_[slot].newest_part.get_packet_count() == 0 || get_context(slot) >= context_count || is_standby(slot)) {
+    if (slots_[slot].newest_part.get_packet_count() == 0 || get_context(slot) >= context_count ||
+        is_standby(slot)) {
       add_free_slot(slot);
       continue;
     }

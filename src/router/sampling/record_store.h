@@ -60,8 +60,8 @@ class RecordStore {
   // Each record has one part in its slot, and all records share a pool of `pool_capacity` further
   // parts. `path` is as for TableMemory. Throws InputError for an invalid `capacity`.
   RecordStore(uint32_t capacity, uint32_t pool_capacity, const std::string& path = {});
-  // Opens the file that an earlier process left, and erases the standby entries and the records whose context is not below
-  // `context_count`. Throws Error if the file is missing or invalid.
+  // Opens the file that an earlier process left, and erases the standby entries and the records
+  // whose context is not below `context_count`. Throws Error if the file is missing or invalid.
   RecordStore(const std::string& path, size_t context_count);
 
   uint32_t get_capacity() const { return capacity_; }

@@ -393,11 +393,13 @@ inline void Sampler::admit_owned_flow(const CountedPacket& packet, ContextIndex 
 }
 
 // Its owner in the previous epoch may have counted the same early packets.
-inline void Sampler::admit_standby_entry(const CountedPacket& packet, ContextIndex context, FlowHash hash) {
+inline void Sampler::admit_standby_entry(const CountedPacket& packet, ContextIndex context,
+                                         FlowHash hash) {
   const SlotIndex slot = table_.insert_record(packet.parsed.key, context, hash, kStandbyVersion);
   ++standby_count_;
-  splitter_.start_record(table_, slot, packet,
-                         packet.offset_us <= max_early_offset_us_ ? kFirstHeadStage : kSmallFlowStage);
+  splitter_.start_record(
+      table_, slot, packet,
+      packet.offset_us <= max_early_offset_us_ ? kFirstHeadStage : kSmallFlowStage);
 }
 
 bool Sampler::admit_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash,

@@ -35,10 +35,10 @@ RecordStore create_record_store(uint32_t record_budget, const std::string& path 
 // only on the first context that carries it in an epoch, so a route change does not look like a
 // surge. The flows of flood prefixes are left out, and the estimates fall when one is found.
 struct ContextTraffic {
-  double flow_count;      // Counts a flow once in each epoch in which it has a packet.
-  double new_flow_count;  // The same, unless it had a packet in the preceding epoch too.
+  double flow_count;         // Counts a flow once in each epoch in which it has a packet.
+  double new_flow_count;     // The same, unless it had a packet in the preceding epoch too.
   double closed_flow_count;  // The part of `flow_count` from before the open epoch.
-  bool is_observed;       // It has carried a packet in the open epoch.
+  bool is_observed;          // It has carried a packet in the open epoch.
 };
 
 // The packet path of a router: parse, hash, select by context, count. Memory is fixed by the
@@ -102,7 +102,8 @@ class Sampler {
   void convert_optional_records(const RangesByHops& standby_ranges);
   // About a thousand of them. Empty only if there are none.
   std::vector<EntryPosition> sample_standby_entries() const;
-  // Must precede the export and the audit list of an epoch. Only start_epoch may change the table afterwards.
+  // Must precede the export and the audit list of an epoch. Only start_epoch may change the table
+  // afterwards.
   void discard_standby_entries();
 
   // The next packet of each record in `lost` or `gained` starts a new part.

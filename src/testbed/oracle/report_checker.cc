@@ -284,13 +284,43 @@ class ReportChecker {
 
 }  // namespace
 
+namespace {
+
+// Only the routers' audit lists can make this estimate too high, as they would with standby
+// entries. It cannot see the flows of a router that is down, so only reports without such gaps are
+// checked.
+void check_measured_coverage(const ObservedReport& report, const FlowCounts& counts,
+                             Violations& violations) {
+  constexpr double kIntervalFactor = 3;  // The interval has 2.6 standard deviations on each side.
+  constexpr double kTolerance = 0.01;    // For the flows that skewed clocks move between epochs.
+  const auto& [estimate, interval] = std::tie(report.figures.measured_flow_coverage,
+                                              report.figures.measured_flow_coverage_interval);
+  const auto is_shortage = [](const ObservedReport::Gap& gap) {
+    return gap.reason == "overflow" || gap.reason == "unassigned";
+  };
+  if (!estimate || !interval || counts.true_flow_count == 0 ||
+      !std::ranges::all_of(report.gaps, is_shortage))
+    return;
+  const auto missing_count = static_cast<double>(counts.missing_flow_count);
+  const double max_coverage = 1 - (missing_count - 6 * std::sqrt(missing_count)) /
+                                      static_cast<double>(counts.true_flow_count);
+  if (*estimate - kIntervalFactor * (*estimate - interval->front()) > max_coverage + kTolerance) {
+    violations.add_violation("the measured_flow_coverage is {:.4f}, but {} of {} flows are missing",
+                             *estimate, counts.missing_flow_count, counts.true_flow_count);
+  }
+}
+
+}  // namespace
+
 void check_reports(const GroundTruth& truth, size_t epoch_index,
                    std::span<const ObservedReport> reports, std::span<const PathTally> tallies,
                    size_t shard_count, EpochVerdict& verdict, Violations& violations) {
   ReportChecker checker(truth, epoch_index, tallies, verdict, violations);
   for (const ObservedReport& report : reports) checker.check_report(report);
   checker.check_deadline(reports, shard_count);
-  if (!reports.empty()) checker.attribute_missing_flows(reports.back());
+  if (reports.empty()) return;
+  checker.attribute_missing_flows(reports.back());
+  check_measured_coverage(reports.back(), verdict, violations);
 }
 
 }  // namespace flowstitch::testbed

@@ -76,7 +76,8 @@ class LoopingSource : public PacketSource {
   TestTraffic traffic_;
 };
 
-class CrashTest : public testing::Test, public Transport {
+// The parameter tells whether versions grant standby entries.
+class CrashTest : public testing::TestWithParam<bool>, public Transport {
  protected:
   void send_message(NodeId /*destination*/, Message /*message*/) override {}
   size_t get_queued_bytes(NodeId /*destination*/) const override { return 0; }
@@ -107,6 +108,8 @@ class CrashTest : public testing::Test, public Transport {
       pb::VersionRanges& message = *assignment.add_versions();
       message.set_version(version);
       message.set_cutover_us(commit_us + kRolloutUs / 2);
+      if (GetParam())
+        message.set_grant_from_us(std::max<int64_t>(commit_us - commit_us % kSecondUs, 1));
       *message.mutable_ranges() = encode_range_table(
           std::array{ContextRanges{unpack_hops(0, kTestHops), get_version_ranges(version)}});
     }
@@ -156,6 +159,9 @@ class CrashTest : public testing::Test, public Transport {
       const std::string path = get_object_path(epoch, ObjectKind::kBatch, batch.sequence());
       for (const FlowRecord& record : decode_batch(read_file(path))) {
         EXPECT_TRUE(counts.try_emplace(record.key).second);
+        EXPECT_NE(record.version, 0);
+        EXPECT_TRUE(contains_hash(get_version_ranges(record.version),
+                                  FlowHasher(kTestHashKey).hash_key(record.key).position));
         for (const RecordPart& part : record.parts) {
           if (part.ttl.max == kFirstPassTtl) counts[record.key] += part.packets;
         }
@@ -164,7 +170,7 @@ class CrashTest : public testing::Test, public Transport {
     return counts;
   }
 
-  void check_counters(Epoch epoch, const pb::Manifest& manifest) const {
+  void check_counters(Epoch epoch, const pb::Manifest& manifest) {
     FlowHasher hasher(kTestHashKey);
     std::vector<uint64_t> sent_counts(kCrashFlowCount);
     std::vector<uint64_t> claimed_counts(kCrashFlowCount);
@@ -185,9 +191,11 @@ class CrashTest : public testing::Test, public Transport {
         return contains_hash({entry.range}, hash.position) && entry.begin_us <= time_us &&
                time_us < entry.end_us;
       });
-      ASSERT_EQ(claim != claims.end(), is_owned) << time_us;
+      const bool is_claimed = claim != claims.end();
+      ASSERT_TRUE(is_claimed == is_owned || (GetParam() && is_claimed && is_recording)) << time_us;
+      granted_packet_count_ += is_claimed && !is_owned && claim->retained_share > 0;
       ++sent_counts[flow];
-      claimed_counts[flow] += is_owned && hash.priority < claim->retained_share * kHashSpaceSize;
+      claimed_counts[flow] += is_claimed && hash.priority < claim->retained_share * kHashSpaceSize;
     }
     std::map<FlowKey, uint64_t> counts = read_first_pass_counts(epoch, manifest);
     EXPECT_LE(counts.size(), kCrashBudget);
@@ -228,9 +236,12 @@ class CrashTest : public testing::Test, public Transport {
   std::shared_ptr<std::atomic<int64_t>> clock_us_ = make_process_shared<std::atomic<int64_t>>();
   std::set<int64_t> outage_ticks_;
   std::mt19937 random_;
+  uint64_t granted_packet_count_ = 0;  // Claimed for a time before the version arrived.
 };
 
-TEST_F(CrashTest, LosesOnlyTheOutagesAndKeepsEveryClaimAndTheBudget) {
+INSTANTIATE_TEST_SUITE_P(Standby, CrashTest, testing::Bool());
+
+TEST_P(CrashTest, LosesOnlyTheOutagesAndKeepsEveryClaimAndTheBudget) {
   set_log_level(LogLevel::kError);
   while (true) {
     const int64_t kill_tick_us = choose_kill_tick_us();
@@ -254,6 +265,7 @@ TEST_F(CrashTest, LosesOnlyTheOutagesAndKeepsEveryClaimAndTheBudget) {
     overflow_count += manifest.retained_share() < 1;
   }
   EXPECT_GT(overflow_count, 0);
+  EXPECT_EQ(granted_packet_count_ > 0, GetParam());
   EXPECT_EQ(std::distance(std::filesystem::directory_iterator(recovery_.get_path()), {}), 1);
 }
 

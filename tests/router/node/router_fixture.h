@@ -40,6 +40,7 @@ class QueueSource : public PacketSource {
   int64_t get_watermark_us() const override { return std::min(limit_us_, stall_us); }
   std::vector<CaptureDrop> take_drops() override { return std::exchange(drops, {}); }
   std::vector<std::string> get_port_names() const override { return port_names; }
+  bool is_congested() const override { return has_backlog; }
   bool has_port_counters() const override { return is_live; }
   std::optional<std::vector<LinkReading>> take_link_readings() override { return links; }
   std::optional<std::vector<std::string>> get_local_tunnel_endpoints() const override {
@@ -48,6 +49,7 @@ class QueueSource : public PacketSource {
   const TranslatedPrefixes* get_translated_prefixes() const override { return &prefixes; }
 
   bool is_live = false;
+  bool has_backlog = false;
   std::optional<std::vector<LinkReading>> links;
   std::vector<std::string> endpoints;
   TranslatedPrefixes prefixes;
@@ -69,6 +71,7 @@ class RouterTest : public testing::Test, public Transport {
     HashRanges ranges;
     int64_t cutover_ms = 0;
     uint32_t next_key_version = 0;
+    int64_t grant_from_ms = 0;
   };
 
   RouterTest() {
@@ -78,14 +81,16 @@ class RouterTest : public testing::Test, public Transport {
 
   // Ends the previous router as a crash would.
   void start_router(int64_t time_ms, const StopRecord& previous_stop) {
-    const RouterOptions options{
-        .sampler = {.record_budget = record_budget_, .max_context_count = 2},
-        .timing = kTiming,
-        .incarnation = incarnation_,
-        .shards = kShardCount,
-        .previous_stop = previous_stop,
-        .recovery_directory = recovery_directory_.get_path(),
-        .uses_encoder_thread = uses_encoder_thread_};
+    const RouterOptions options{.sampler = {.record_budget = record_budget_,
+                                            .max_context_count = 2,
+                                            .measurement = {.audit_level = audit_level_}},
+                                .timing = kTiming,
+                                .incarnation = incarnation_,
+                                .shards = kShardCount,
+                                .previous_stop = previous_stop,
+                                .recovery_directory = recovery_directory_.get_path(),
+                                .uses_encoder_thread = uses_encoder_thread_,
+                                .holds_standby = holds_standby_};
     const RouterEnvironment environment{
         *this,
         source_,
@@ -124,6 +129,7 @@ class RouterTest : public testing::Test, public Transport {
       message.set_version(version.number);
       message.set_cutover_us(version.cutover_ms * kMillisecondUs);
       message.set_next_key_version(version.next_key_version);
+      message.set_grant_from_us(version.grant_from_ms * kMillisecondUs);
       std::vector<ContextRanges> contexts = {{unpack_hops(0, kTestHops), version.ranges}};
       if (owns_local_flows_) contexts.push_back({{.router = 0}, get_all_hashes()});
       *message.mutable_ranges() = encode_range_table(contexts);
@@ -207,6 +213,8 @@ class RouterTest : public testing::Test, public Transport {
   TemporaryDirectory recovery_directory_{"/dev/shm"};
   uint32_t record_budget_ = 100;
   bool uses_encoder_thread_ = false;
+  bool holds_standby_ = true;
+  uint32_t audit_level_ = MeasurementOptions().audit_level;
   bool owns_local_flows_ = false;
   bool is_spool_writable_ = true;
   QueueSource source_;

@@ -27,7 +27,7 @@ constexpr uint32_t kStorePoolCapacity = 20;
   const Packet frame{.data = header.data(), .size = header.size()};
   const auto start_record = [&](uint16_t flow, uint32_t offset_us) {
     const ParsedPacket packet{.key = {.src_port = flow}, .ip_length = 100U + flow, .ttl = 64};
-    const SlotIndex slot = table.insert_record(packet.key, 0, {flow}, flow);
+    const SlotIndex slot = table.insert_record(packet.key, 0, {flow}, flow + 1);
     splitter.start_record(table, slot, {packet, frame, offset_us}, kFirstHeadStage);
     return slot;
   };
@@ -52,7 +52,7 @@ void check_recovered_records(const RecordStore& records, uint64_t confirmed_pack
     const uint16_t flow = record.key.src_port;
     const Counters total = record.sum_parts();
     const uint64_t window_packet_count = (total.last_us - total.first_us) / kLongFlowCount + 1;
-    ASSERT_EQ(record.version, flow);
+    ASSERT_EQ(record.version, flow + 1);
     ASSERT_EQ(total.bytes % (100 + flow), 0);
     ASSERT_LE(total.packets, total.bytes / (100 + flow));
     ASSERT_LE(total.bytes / (100 + flow), window_packet_count);

@@ -168,6 +168,22 @@ TEST_F(RerouteTest, CountsOneForcedRecordForEachFurtherPathOfAFlow) {
   EXPECT_EQ(run_oracle().epochs[1].rerouted_record_count, expected_count);
 }
 
+TEST_F(OracleTest, DetectsAnExportedStandbyEntry) {
+  add_removed_duplicate(/*version=*/0);
+  expect_violation("has records of version 0");
+}
+
+TEST_F(OracleTest, DetectsAuditedStandbyEntries) {
+  lose_half_of_the_flows(0.4, {kNoRouter, "unassigned"});
+  CoverageFigures& figures = get_report().figures;
+  figures.measured_flow_coverage = 0.55;
+  figures.measured_flow_coverage_interval = {0.51, 0.59};
+  EXPECT_EQ(join_violations(), "");
+  figures.measured_flow_coverage = 0.8;
+  figures.measured_flow_coverage_interval = {0.76, 0.84};
+  expect_violation("the measured_flow_coverage is 0.8000");
+}
+
 TEST_F(OracleTest, AcceptsAndMeasuresReportedLoss) {
   lose_half_of_the_flows(0.4, {kNoRouter, "unassigned"});
   EXPECT_EQ(join_violations(), "");
