@@ -140,9 +140,17 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} has not caught up"
           runbook: docs/monitoring.md#replicacatchingup
+      - alert: FlowstitchCompactionBacklog
+        expr: flowstitch_compaction_backlog_seconds > 3 * 3600
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} is over 3 hours behind with compaction"
+          runbook: docs/monitoring.md#compactionbacklog
       # increase() would miss what a replica finds at its start, before the first scrape.
       - alert: FlowstitchReplicaCorruption
-        expr: flowstitch_replica_corruptions_total > 0
+        expr: flowstitch_replica_corruptions_total + flowstitch_replica_run_damages_total > 0
         for: 0m
         labels:
           severity: warning

@@ -24,10 +24,10 @@ void add_role_options(CLI::App& command, collector::CollectorNodeOptions& option
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
   command
       .add_option("--scrub-bytes-per-second", maintenance.scrub_bytes_per_second,
-                  "Read rate of the daily verification of all stored objects")
+                  "Read rate of the daily verification of all stored data. "
+                  "Default: what takes 12 hours, but at least 32 MiB")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true))
-      ->check(CLI::PositiveNumber)
-      ->capture_default_str();
+      ->check(CLI::PositiveNumber);
   command.add_option("--index-size-ratio")->group("");  // Ignored. Units of 0.6.0 may have it.
 }
 

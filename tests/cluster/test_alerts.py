@@ -79,6 +79,9 @@ CASES = {
     "long_catch_up": ([("replica_caught_up", "1x30 0x34")], ["ReplicaCatchingUp"]),
     "short_catch_up": ([("replica_caught_up", "1x45 0x19")], []),
     "corruption": ([("replica_corruptions_total", "0x30 1x34")], ["ReplicaCorruption"]),
+    "run_damage": ([("replica_run_damages_total", "0x30 1x34")], ["ReplicaCorruption"]),
+    "long_backlog": ([("compaction_backlog_seconds", "0x30 14400x34")], ["CompactionBacklog"]),
+    "short_backlog": ([("compaction_backlog_seconds", "3600x65")], []),
     "corruption_at_start": ([("replica_corruptions_total", "_x60 1x5")], ["ReplicaCorruption"]),
 }
 

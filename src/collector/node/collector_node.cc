@@ -6,6 +6,9 @@
 #include <filesystem>
 
 #include "collector/api/shard_retention.h"
+#include "collector/compaction/compactor.h"
+#include "collector/index/run_directory.h"
+#include "collector/merge/merge_service.h"
 #include "collector/misdating/store_view.h"
 #include "collector/node/api_host.h"
 #include "collector/node/shard_confirmation.h"
@@ -31,6 +34,7 @@ constexpr size_t kMaxIngestThreadCount = 6;
 constexpr size_t kMinConnectionThreadCount = 2;  // One would only add handovers.
 // One for each thread of a merge or a query. See journal/soak.md.
 constexpr int kHeapArenaCount = 8;
+constexpr int kVerifyNiceIncrement = 19;
 
 MaintenanceOptions resolve_maintenance_options(const CollectorNodeOptions& options,
                                                uint64_t used_bytes) {
@@ -44,6 +48,19 @@ MaintenanceOptions resolve_maintenance_options(const CollectorNodeOptions& optio
   log_info("the store has {} bytes; above {} it votes to delete the oldest epochs", used_bytes,
            maintenance.retention_bytes);
   return maintenance;
+}
+
+CompactionOptions make_compaction_options(uint16_t collector_index, const Timing& timing) {
+  const auto get_candidate_path = [](Epoch first) {
+    const IndexLocation location = locate_hour_run(first);
+    return fmt::format("{}/cache/{}", get_epoch_directory(location.directory_epoch), location.name);
+  };
+  return {.collector_index = collector_index,
+          .timing = timing,
+          .period_epoch_count = kEpochsPerHour,
+          .delay_epoch_count = kEpochsPerHour,
+          .get_candidate_path = get_candidate_path,
+          .verify_threads = {1, kVerifyNiceIncrement}};
 }
 
 ReplicaHealth read_health(const Replica& replica, const MonitoredDisk& disk) {
@@ -87,15 +104,26 @@ void run_collector(const CollectorNodeOptions& options) {
   WorkerExecutor scrub_executor(runtime);
   WorkerExecutor copy_executor(runtime);
   WorkerExecutor version_executor(runtime);
+  WorkerExecutor transfer_executor(runtime);
+  WorkerExecutor verify_executor(runtime);
   const Epoch first_shard_epoch = deployment.collectors.at(options.index).first_epoch;
   Replica replica(
       {options.index, timing, maintenance, deployment.get_shard_layout(),
        /*is_shard_confirmed=*/first_shard_epoch == 0},
       {runtime.get_transport(), local_store, write_executor, scrub_executor, copy_executor},
       runtime.get_time_us());
-  ReplicatedStore store(replica, local_store, options.node.data_directory, [&](auto task) {
-    runtime.post_task([&runtime, task = std::move(task)] { task(runtime.get_time_us()); });
-  });
+  Compactor compactor(
+      make_compaction_options(options.index, timing),
+      {runtime.get_transport(), local_store, write_executor, transfer_executor, verify_executor});
+  replica.set_stub_handler(std::bind_front(&Compactor::receive_stub, &compactor));
+  const RestoreOptions restore_options{get_default_merge_options().threads,
+                                       read_memory_limit_bytes() / 16};
+  ReplicatedStore store(
+      replica, local_store, options.node.data_directory,
+      [&](auto task) {
+        runtime.post_task([&runtime, task = std::move(task)] { task(runtime.get_time_us()); });
+      },
+      restore_options);
   VersionService versions(timing, runtime.get_transport(), store, version_executor);
   versions.set_shards(options.index, deployment.get_shard_layout());
   StoreView dated_store(store, Dating::kCorrect);
@@ -113,9 +141,10 @@ void run_collector(const CollectorNodeOptions& options) {
   std::optional<ApiHost> api;
   const absl::Cleanup stop_threads = [&] {
     store.close();
+    compactor.request_stop();
     // Their tasks use objects that are destroyed before the executors.
-    for (WorkerExecutor* executor :
-         {&version_executor, &write_executor, &scrub_executor, &copy_executor}) {
+    for (WorkerExecutor* executor : {&version_executor, &write_executor, &scrub_executor,
+                                     &copy_executor, &transfer_executor, &verify_executor}) {
       executor->stop();
     }
   };
@@ -140,13 +169,13 @@ void run_collector(const CollectorNodeOptions& options) {
     runtime.send_to_collectors(message);
   });
   runtime.post_task([&] { store.open(); });
-  runtime.run({&clock.get_agreement(), &replica, &versions, &*api, &revisions, &follower,
-               &shard_confirmation, &timeline, &top_subscriber},
+  runtime.run({&clock.get_agreement(), &replica, &compactor, &versions, &*api, &revisions,
+               &follower, &shard_confirmation, &timeline, &top_subscriber},
               kCollectorTickUs);
 
   store.close();
   replica.start_handover([&] { runtime.stop(); });
-  runtime.run({&clock.get_agreement(), &replica}, kCollectorTickUs);
+  runtime.run({&clock.get_agreement(), &replica, &compactor}, kCollectorTickUs);
 }
 
 }  // namespace flowstitch::collector
