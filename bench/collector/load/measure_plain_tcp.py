@@ -50,6 +50,8 @@ def main() -> None:
     parser.add_argument("--round-seconds", type=int, default=6)
     parser.add_argument("--port", type=int, default=7999)
     options = parser.parse_args()
+    if options.start_time < time.time() + CONNECT_LEAD_SECONDS:
+        parser.error(f"--start-time must be over {CONNECT_LEAD_SECONDS} s ahead")
     rows = list(csv.DictReader(options.hosts.read_text().splitlines()))
     collectors = [row["host"] for row in rows if "collector" in row["roles"]]
     connection_count = options.connections * sum("routers" in row["roles"] for row in rows)
