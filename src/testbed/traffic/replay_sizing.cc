@@ -9,6 +9,8 @@ namespace {
 
 constexpr double kPacketRatePerThread = 1e6;
 constexpr double kHopsPerPacketCost = 15;  // So many hops cost as much as generating a packet.
+// A worker with only some routers also scans the flows of the others, and its host may be shared.
+constexpr double kFilteredPacketCost = 3;
 constexpr double kRingSeconds = 1.2;
 constexpr double kMeanEntryBytes = 68;
 constexpr double kMinRingBytes = 256 << 10;
@@ -116,7 +118,8 @@ std::vector<size_t> compute_ring_sizes(std::span<const double> rates,
 
 ReplaySizing compute_replay_sizing(const GroundTruth& truth, std::span<const RouterId> routers) {
   const PacketRates rates = RateEstimator(truth, routers).estimate_peak_rates();
-  return {1 + std::min<size_t>(static_cast<size_t>(rates.local / kPacketRatePerThread),
+  const double cost = routers.size() < rates.by_router.size() ? kFilteredPacketCost : 1;
+  return {1 + std::min<size_t>(static_cast<size_t>(rates.local * cost / kPacketRatePerThread),
                                get_usable_core_count(SIZE_MAX) / 2),
           compute_ring_sizes(rates.by_router, routers)};
 }
