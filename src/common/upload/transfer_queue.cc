@@ -11,6 +11,7 @@ namespace {
 // Bounds the offers that a collector holds for one writer. They exceed its credit for one writer.
 constexpr ptrdiff_t kMaxActiveObjectCount = 32;
 constexpr int kMaxProbeDoublingCount = 2;
+constexpr int64_t kMaxWaitIntervalCount = 32;  // Between two probes of an object that must wait.
 constexpr int64_t kScansPerProbeInterval = 8;
 
 }  // namespace
@@ -20,20 +21,29 @@ void TransferQueue::add_object(const ObjectId& id) {
   lanes_[get_lane_index(id)].waiting.insert(id);
 }
 
-void TransferQueue::remove_object(const ObjectId& id) {
+void TransferQueue::remove_object(const ObjectId& id) { extract_transfer(id, std::nullopt); }
+
+std::optional<TransferQueue::Transfer> TransferQueue::extract_transfer(const ObjectId& id,
+                                                                       std::optional<Stage> stage) {
   Lane& lane = lanes_[get_lane_index(id)];
   lane.waiting.erase(id);
-  lane.active.erase(id);
-  lane.deferred.erase(id);
+  auto entry = lane.active.extract(id);
+  if (!entry) entry = lane.deferred.extract(id);
+  if (!entry) return std::nullopt;
+  const Transfer& transfer = entry.mapped();
+  has_ended_wait_ |=
+      transfer.is_told_to_wait && transfer.awaits_probe_reply && stage != transfer.stage;
+  return transfer;
 }
 
 void TransferQueue::set_stage(int64_t now_us, const ObjectId& id, Stage stage) {
+  const std::optional<Transfer> former = extract_transfer(id, stage);
   Lane& lane = lanes_[get_lane_index(id)];
-  lane.waiting.erase(id);
-  auto former = lane.active.extract(id);
-  if (!former) former = lane.deferred.extract(id);
-  const int probe_count = former && stage != Stage::kSent ? former.mapped().probe_count : 0;
-  (stage == Stage::kDeferred ? lane.deferred : lane.active)[id] = {stage, now_us, probe_count};
+  (stage == Stage::kDeferred ? lane.deferred : lane.active)[id] = {
+      .stage = stage,
+      .last_message_us = now_us,
+      .probe_count = former && stage != Stage::kSent ? former->probe_count : 0,
+      .is_told_to_wait = former && (stage == Stage::kOffered || stage == Stage::kDeferred)};
 }
 
 bool TransferQueue::has_stage(const ObjectId& id, Stage stage) const {
@@ -63,25 +73,48 @@ std::vector<ObjectId> TransferQueue::list_granted_objects() const {
   return ids;
 }
 
+int64_t TransferQueue::get_probe_delay_us(const Transfer& transfer) const {
+  if (!transfer.is_told_to_wait) return probe_interval_us_ << transfer.probe_count;
+  return probe_interval_us_ * (has_ended_wait_ ? 1 : kMaxWaitIntervalCount);
+}
+
 std::vector<ObjectId> TransferQueue::take_due_probes(int64_t now_us) {
   std::vector<ObjectId> ids;
   if (!has_elapsed(now_us, last_scan_us_, probe_interval_us_ / kScansPerProbeInterval)) return ids;
   last_scan_us_ = now_us;
+  const auto add_probe = [&](Transfers::value_type& entry) {
+    Transfer& transfer = entry.second;
+    // An unused credit expires, so the reply to the probe must renew it.
+    if (transfer.stage != Stage::kDeferred) transfer.stage = Stage::kOffered;
+    transfer.last_message_us = now_us;
+    transfer.probe_count = std::min(transfer.probe_count + 1, kMaxProbeDoublingCount);
+    transfer.awaits_probe_reply = true;
+    ids.push_back(entry.first);
+  };
   bool is_first = true;
+  Transfers::value_type* sample = nullptr;
   for (Lane& lane : lanes_) {
     for (Transfers* transfers : {&lane.active, &lane.deferred}) {
-      for (auto& [id, transfer] : *transfers) {
+      for (auto& entry : *transfers) {
         if (!is_first && has_unanswered_probe_) break;
-        const int doubling_count = std::exchange(is_first, false) ? 0 : transfer.probe_count;
-        const int64_t interval_us = probe_interval_us_ << doubling_count;
-        if (!has_elapsed(now_us, transfer.last_message_us, interval_us)) continue;
-        // An unused credit expires, so the reply to the probe must renew it.
-        transfer = {transfer.stage == Stage::kDeferred ? Stage::kDeferred : Stage::kOffered, now_us,
-                    std::min(transfer.probe_count + 1, kMaxProbeDoublingCount)};
-        ids.push_back(id);
+        const Transfer& transfer = entry.second;
+        const int64_t delay_us =
+            std::exchange(is_first, false) ? probe_interval_us_ : get_probe_delay_us(transfer);
+        if (has_elapsed(now_us, transfer.last_message_us, delay_us)) {
+          add_probe(entry);
+        } else if (transfer.is_told_to_wait &&
+                   (!sample || transfer.last_message_us < sample->second.last_message_us)) {
+          sample = &entry;
+        }
       }
     }
   }
+  if (sample != nullptr && has_elapsed(now_us, last_sample_us_, probe_interval_us_) &&
+      has_elapsed(now_us, sample->second.last_message_us, probe_interval_us_)) {
+    last_sample_us_ = now_us;
+    add_probe(*sample);
+  }
+  if (!has_unanswered_probe_) has_ended_wait_ = false;
   has_unanswered_probe_ |= !ids.empty();
   return ids;
 }

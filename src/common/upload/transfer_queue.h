@@ -34,8 +34,9 @@ class TransferQueue {
   // The first waiting object, unless too many of its epoch and later ones are in progress.
   std::optional<ObjectId> find_next_object() const;
   std::vector<ObjectId> list_granted_objects() const;
-  // The objects whose last message or its reply may be lost. A silent collector gets one probe per
-  // interval. For one that replies, the interval of the other objects grows with each probe.
+  // The objects whose last message or its reply may be lost. The first object is probed once per
+  // interval, and a silent collector gets no other probe. Of the objects that the collector has
+  // told to wait, one more is probed, or all once a probe has ended a wait.
   std::vector<ObjectId> take_due_probes(int64_t now_us);
 
  private:
@@ -43,6 +44,8 @@ class TransferQueue {
     Stage stage = Stage::kOffered;
     int64_t last_message_us = 0;
     int probe_count = 0;  // Since the content was last sent.
+    bool is_told_to_wait = false;
+    bool awaits_probe_reply = false;
   };
   using Transfers = std::map<ObjectId, Transfer, std::greater<>>;
 
@@ -54,10 +57,16 @@ class TransferQueue {
 
   static size_t get_lane_index(const ObjectId& id) { return id.kind == ObjectKind::kBatch ? 1 : 0; }
 
+  // Removes `id`, whose next stage is `stage`, and returns its transfer if it had one.
+  std::optional<Transfer> extract_transfer(const ObjectId& id, std::optional<Stage> stage);
+  int64_t get_probe_delay_us(const Transfer& transfer) const;
+
   int64_t probe_interval_us_;
   std::array<Lane, 2> lanes_;
   int64_t last_scan_us_ = 0;
+  int64_t last_sample_us_ = 0;  // Of the probe for the object that has waited longest.
   bool has_unanswered_probe_ = false;
+  bool has_ended_wait_ = false;  // Since the last scan.
 };
 
 }  // namespace flowstitch
