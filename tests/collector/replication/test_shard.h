@@ -99,7 +99,8 @@ class ShardTest : public testing::Test {
   std::map<NodeId, int64_t> clock_offsets_us_;  // Errors of the admitted times.
   std::map<NodeId, int64_t> clock_steps_us_;    // Of the system clocks.
   std::map<NodeId, pb::ClockRecord> clock_records_;
-  ShardLayout shards_;  // Both are for replicas that start later.
+  ShardLayout shards_;  // These three are for replicas that start later.
+  uint64_t max_pending_bytes_ = StoreOptions().max_pending_bytes;
   bool is_shard_confirmed_ = true;
   std::map<NodeId, MemoryDisk> disks_;
   std::map<NodeId, TestProcess> processes_;
