@@ -125,8 +125,9 @@ class CreditedUploadTest : public ShardTest {
 TEST_F(CreditedUploadTest, StalledReplicasGetFewProbesAndEachBatchOnce) {
   const std::vector<StoredObject> batches = make_batches(kEpoch, 30);
   set_disks_stalled(true);
+  upload_objects({make_batch(kEpoch - 1, 0)});  // Fills the write queues.
   upload_objects(batches);
-  EXPECT_LE(sent_ids_.size(), 2 * kReplicaCount);
+  EXPECT_EQ(sent_ids_.size(), kReplicaCount);
   probe_count_ = 0;
   constexpr size_t kIntervalCount = 20;
   run_for(kTiming.epoch_us);
