@@ -32,6 +32,8 @@ void replace_moved_ranges(const HashRanges& ranges, Message& message) {
 
 void intercept_message(Cluster& cluster, NodeId destination, Message& message) {
   if (destination.role == Role::kRouter && message.channel == Channel::kUpload) {
+    if (parse_proto<pb::UploadReply>(message.header.view()).awaits_credit())
+      cluster.checker.increment_counter("awaited_credit");
     if (cluster.bug == InjectedBug::kNarrowCuts) replace_moved_ranges({}, message);
     if (cluster.bug == InjectedBug::kWideCuts) replace_moved_ranges(get_all_hashes(), message);
   }

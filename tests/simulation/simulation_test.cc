@@ -53,7 +53,7 @@ class SimulationTest : public testing::Test {
 TEST_F(SimulationTest, KeepsEveryPromiseUnderRandomFaults) {
   run_seeds(kSeedCount, Profile::kBasic,
             {"gap_OVERFLOW", "gap_CLOCK_ERROR", "failed_upload", "duplicate_record",
-             "version_key_rotation", "unavailable_answer"});
+             "version_key_rotation", "unavailable_answer", "awaited_credit"});
 }
 
 TEST_F(SimulationTest, KeepsEveryPromiseWhileARouterIsCutOffForLong) {

@@ -227,8 +227,9 @@ TEST_F(CreditedUploadTest, AnEarlyBatchIsSentOnceAndItsManifestWaitsForTheOthers
 }
 
 TEST_F(CreditedUploadTest, TheSpoolKeepsItsMinimumPeriodBeyondItsSize) {
-  start_writer(kRouter,
-               {.timing = kTiming, .max_spool_bytes = 1, .min_spool_period_us = 3 * kTiming.epoch_us});
+  start_writer(
+      kRouter,
+      {.timing = kTiming, .max_spool_bytes = 1, .min_spool_period_us = 3 * kTiming.epoch_us});
   isolate_node(kRouter);
   for (Epoch epoch = kEpoch - 3; epoch <= kEpoch; ++epoch) upload_objects({make_batch(epoch, 0)});
   EXPECT_EQ(results_, (std::map<ObjectId, bool>{{make_batch(kEpoch - 3, 0).id, false}}));

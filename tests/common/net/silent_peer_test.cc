@@ -33,9 +33,9 @@ class UnreadServer {
     const sock_fprog program{1, &drop};
     auto& socket = stream_->next_layer();
     socket.set_option(asio::socket_base::keep_alive(false));
-    ASSERT_EQ(setsockopt(socket.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &program,
-                         sizeof(program)),
-              0);
+    ASSERT_EQ(
+        setsockopt(socket.native_handle(), SOL_SOCKET, SO_ATTACH_FILTER, &program, sizeof(program)),
+        0);
   }
 
  private:
