@@ -12,7 +12,8 @@
 namespace flowstitch::collector {
 namespace {
 
-// Bounds the wait of an urgent object.
+// Both bound the wait of an urgent object, and that of the newest epoch.
+constexpr int kMaxGroupWriteEpochCount = 4;
 constexpr uint64_t kMaxGroupWriteBytes = uint64_t{64} << 20;
 constexpr uint64_t kMinVerifiedBytesPerThread = uint64_t{4} << 20;
 
@@ -71,10 +72,27 @@ void ObjectWriter::add_entry(int64_t now_us, Entry entry) {
   const ObjectInfo info = entry.record.info;
   if (!can_accept(now_us, info.id.kind) || is_present(info.id)) return;
   pending_ids_.insert(info.id);
+  newest_epoch_ = std::max(newest_epoch_, info.id.epoch);
   Queue& queue = get_queue(info.id.kind);
   queue.pending_bytes += info.size;
   queue.entries.emplace(info.id.epoch, std::move(entry));
   start_write();
+}
+
+// Each epoch adds the syncs of another file, so those that are open or closing get their own write.
+void ObjectWriter::take_entries(Queue& queue, Write& write) const {
+  auto& entries = queue.entries;
+  if (entries.empty()) return;
+  const bool is_recent = entries.begin()->first + 1 >= newest_epoch_;
+  const uint64_t max_bytes = write.byte_count + kMaxGroupWriteBytes;
+  for (int count = is_recent ? 1 : kMaxGroupWriteEpochCount; count > 0 && !entries.empty();
+       --count) {
+    for (auto [next, end] = entries.equal_range(entries.begin()->first);
+         next != end && write.byte_count < max_bytes;) {
+      write.entries.push_back(std::move(entries.extract(next++).mapped()));
+      write.byte_count += write.entries.back().record.info.size;
+    }
+  }
 }
 
 // Urgent objects get a write of their own, but not two in a row, which could starve the others.
@@ -82,16 +100,9 @@ void ObjectWriter::start_write() {
   if (is_writing_ || pending_ids_.empty()) return;
   is_writing_ = true;
   const auto write = std::make_shared<Write>();
-  const auto take_entries = [&](Queue& queue) {
-    const uint64_t max_bytes = write->byte_count + kMaxGroupWriteBytes;
-    while (!queue.entries.empty() && write->byte_count < max_bytes) {
-      write->entries.push_back(std::move(queue.entries.extract(queue.entries.begin()).mapped()));
-      write->byte_count += write->entries.back().record.info.size;
-    }
-  };
-  take_entries(urgent_queue_);
+  take_entries(urgent_queue_, *write);
   has_skipped_bulk_queue_ = !has_skipped_bulk_queue_ && !write->entries.empty();
-  if (!has_skipped_bulk_queue_) take_entries(bulk_queue_);
+  if (!has_skipped_bulk_queue_) take_entries(bulk_queue_, *write);
   executor_.submit_task([&store = store_, write] { verify_and_write(store, *write); },
                         [this, write](int64_t now_us) { finish_write(now_us, *write); });
 }

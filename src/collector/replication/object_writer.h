@@ -60,6 +60,7 @@ class ObjectWriter {
 
   Queue& get_queue(ObjectKind kind);
   void add_entry(int64_t now_us, Entry entry);
+  void take_entries(Queue& queue, Write& write) const;
   void start_write();
   static void verify_and_write(LocalStore& store, Write& write);
   void finish_write(int64_t now_us, const Write& write);
@@ -71,6 +72,7 @@ class ObjectWriter {
   Queue urgent_queue_;
   Queue bulk_queue_;
   std::set<ObjectId> pending_ids_;  // Queued or being written.
+  Epoch newest_epoch_ = 0;          // Of all added objects.
   bool is_writing_ = false;
   bool has_skipped_bulk_queue_ = false;  // In the last write.
   std::string error_;

@@ -185,6 +185,17 @@ TEST_F(CreditedUploadTest, AVersionIsWrittenBeforeTheQueuedBatches) {
   EXPECT_EQ(get_process(0).store->list_ids(kEpoch, ObjectKind::kBatch).size(), 1);
 }
 
+TEST_F(CreditedUploadTest, TheNewestEpochIsWrittenBeforeTheQueuedBacklog) {
+  max_pending_bytes_ = StoreOptions().max_pending_bytes;
+  start_all_replicas();
+  run_for(kSecondUs);
+  set_disks_stalled(true);
+  for (const Epoch epoch : {kEpoch - 2, kEpoch - 1, kEpoch}) upload_objects({make_batch(epoch, 0)});
+  for (int count = 0; count < 2; ++count) get_process(0).executor.run_tasks(now_us_);
+  EXPECT_TRUE(has_valid_copy(0, make_batch(kEpoch, 0)));
+  EXPECT_FALSE(has_valid_copy(0, make_batch(kEpoch - 1, 0)));
+}
+
 TEST_F(CreditedUploadTest, AVersionIsAcceptedWhileBatchesFillTheWriteQueue) {
   set_disks_stalled(true);
   upload_objects({make_batch(kEpoch, 0, /*record_count=*/5000)});
