@@ -6,6 +6,8 @@
 #include <set>
 #include <span>
 
+#include "common/base/parallel.h"
+
 namespace flowstitch::collector {
 namespace {
 
@@ -61,18 +63,22 @@ ManifestAnalysis::ManifestAnalysis(const CoverageConfig& config, const EpochSnap
   input_ids = list_input_ids(snapshot);
   counters = read_router_counters(timing, manifests, config.router_count);
   const AuditSample sample(timing, manifests, config.router_count,
-                           find_routers_without_batches(recordings));
+                           find_routers_without_batches(recordings), thread_count);
   link_losses = find_link_losses(sample, counters);
   pair_weights = weigh_pairs(config, epoch, sample, counters);
   add_flow_coverage(sample, evidence);
   network_bound = compute_network_bound(get_walk_inputs());
   floods = sum_manifest_floods(manifests);
-  if (floods.empty()) return;
-  remove_manifest_floods(floods, manifests);
-  const auto others = std::make_shared<ManifestAnalysis>(*this);
-  others->recordings = read_recordings(config, snapshot, manifests, evidence);
-  others->network_bound = compute_network_bound(others->get_walk_inputs());
-  without_floods = others;
+  if (!floods.empty()) {
+    remove_manifest_floods(floods, manifests);
+    const auto others = std::make_shared<ManifestAnalysis>(*this);
+    others->recordings = read_recordings(config, snapshot, manifests, evidence);
+    others->network_bound = compute_network_bound(others->get_walk_inputs());
+    without_floods = others;
+  }
+  // Each has thousands of allocations.
+  run_tasks(manifests.size(), {thread_count},
+            [&](size_t index, size_t /*thread_index*/) { manifests[index].manifest.reset(); });
 }
 
 bool ManifestAnalysis::describes_snapshot(const EpochSnapshot& snapshot) const {

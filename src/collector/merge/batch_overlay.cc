@@ -4,21 +4,25 @@
 
 namespace flowstitch::collector {
 
-std::string encode_batch_overlay(BatchChanges changes) {
-  const std::vector<uint32_t>& states = changes.states;
+std::string encode_batch_overlay(BatchChanges changes, uint32_t record_count) {
   std::vector<FlowOverride>& overrides = changes.overrides;
-  if (overrides.empty() && std::ranges::none_of(states, std::identity())) return {};
-  std::string output;
-  RankBitmapBuilder flow_rows(states.size());
-
-  for (size_t row = 0; row < states.size(); ++row) {
-    flow_rows.set_bit(row, !unpack_record_state(states[row]).is_secondary);
+  if (overrides.empty() && changes.rows.empty()) return {};
+  std::vector<uint64_t> flow_words(record_count / 64, UINT64_MAX);
+  flow_words.push_back(get_width_mask(record_count % 64));
+  for (size_t index = 0; index < changes.rows.size(); ++index) {
+    const uint32_t row = changes.rows[index];
+    flow_words[row / 64] ^= uint64_t{unpack_record_state(changes.states[index]).is_secondary}
+                            << row % 64;
   }
+  RankBitmapBuilder flow_rows(record_count);
+  for (size_t index = 0; index < flow_words.size(); ++index)
+    flow_rows.set_word(index, flow_words[index]);
+  std::string output;
   flow_rows.append_to(output);
-  append_column({states.begin(), states.end()}, ColumnEncoding::kSparse, output);
+  append_sparse_column(record_count, changes.rows, std::move(changes.states), output);
 
   std::ranges::sort(overrides, {}, &FlowOverride::row);
-  RankBitmapBuilder override_rows(states.size());
+  RankBitmapBuilder override_rows(record_count);
   for (const FlowOverride& flow : overrides) override_rows.set_bit(flow.row, true);
   override_rows.append_to(output);
   const auto append_field = [&](auto get_field) {
@@ -37,14 +41,18 @@ std::string encode_batch_overlay(BatchChanges changes) {
 }
 
 BatchChanges decode_batch_overlay(std::string_view bytes, uint32_t record_count) {
-  BatchChanges changes{std::vector<uint32_t>(record_count)};
+  BatchChanges changes;
   if (bytes.empty()) return changes;
   const BatchOverlay overlay(bytes, record_count);
   ValueBlock states;
   for (uint32_t begin = 0; begin < record_count; begin += kBlockSize) {
     const uint32_t count = std::min(kBlockSize, record_count - begin);
     overlay.get_states().read_range(begin, count, states.data());
-    std::copy_n(states.begin(), count, changes.states.begin() + begin);
+    for (uint32_t index = 0; index < count; ++index) {
+      if (states[index] == 0) continue;
+      changes.rows.push_back(begin + index);
+      changes.states.push_back(states[index]);
+    }
   }
   changes.overrides = overlay.read_overrides(record_count);
   return changes;

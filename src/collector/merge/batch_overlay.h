@@ -39,12 +39,13 @@ struct FlowOverride {
 
 // The decoded overlay of one batch.
 struct BatchChanges {
-  std::vector<uint32_t> states;  // RecordState::pack by row.
+  std::vector<uint32_t> rows;    // Ascending. The others have the state 0.
+  std::vector<uint64_t> states;  // RecordState::pack of each of `rows`; never 0.
   std::vector<FlowOverride> overrides;
 };
 
 // The result is empty if merge changed nothing.
-std::string encode_batch_overlay(BatchChanges changes);
+std::string encode_batch_overlay(BatchChanges changes, uint32_t record_count);
 // The reverse. Throws CorruptDataError.
 BatchChanges decode_batch_overlay(std::string_view bytes, uint32_t record_count);
 

@@ -133,22 +133,41 @@ class GroupResolver {
   void update_result(size_t batch_index) {
     const std::span<const MemberPosition> positions = positions_[batch_index];
     BatchResult& result = *batches_[batch_index].result;
-    BatchChanges changes = decode_batch_overlay(result.overlay, batches_[batch_index].record_count);
+    const uint32_t record_count = batches_[batch_index].record_count;
+    BatchChanges former = decode_batch_overlay(result.overlay, record_count);
+    BatchChanges changes{.overrides = std::move(former.overrides)};
     std::erase_if(changes.overrides, [&](const FlowOverride& flow) {
       return std::ranges::binary_search(positions, flow.row, {}, &MemberPosition::row);
     });
+    const auto add_state = [&](uint32_t row, uint64_t state) {
+      if (state == 0) return;
+      changes.rows.push_back(row);
+      changes.states.push_back(state);
+    };
+    size_t former_index = 0;
+    // Keeps the former states of the rows before `row`, and returns that of `row`.
+    const auto take_former_state = [&](uint32_t row) {
+      for (; former_index < former.rows.size() && former.rows[former_index] <= row;
+           ++former_index) {
+        if (former.rows[former_index] == row) return former.states[former_index++];
+        add_state(former.rows[former_index], former.states[former_index]);
+      }
+      return uint64_t{0};
+    };
     for (size_t index = 0; index < positions.size(); ++index) {
       prefetch_record(positions, index);
       const uint32_t row = positions[index].row;
       const auto& [record, flow] = get_record(positions[index]);
-      const RecordState former =
-          unpack_record_state(std::exchange(changes.states[row], record.state.pack()));
-      result.secondary_count += uint32_t{record.state.is_secondary} - uint32_t{former.is_secondary};
+      const RecordState replaced = unpack_record_state(take_former_state(row));
+      add_state(row, record.state.pack());
+      result.secondary_count +=
+          uint32_t{record.state.is_secondary} - uint32_t{replaced.is_secondary};
       result.removed_bytes += sum_removed_bytes(record, record.state.removed_parts) -
-                              sum_removed_bytes(record, former.removed_parts);
+                              sum_removed_bytes(record, replaced.removed_parts);
       if (flow != nullptr) changes.overrides.emplace_back(*flow).row = row;
     }
-    result.overlay = encode_batch_overlay(std::move(changes));
+    take_former_state(record_count);
+    result.overlay = encode_batch_overlay(std::move(changes), record_count);
     result.overlay.shrink_to_fit();
   }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <array>
 #include <bit>
+#include <cstring>
 
 namespace flowstitch::collector {
 namespace {
@@ -11,6 +12,7 @@ constexpr size_t kMinSlotsPerEntry = 4;
 constexpr size_t kFilterBitsPerEntry = 8;
 constexpr size_t kMinFilterBitCount = 1 << 16;
 constexpr size_t kBatchPrefetchDistance = 2;
+constexpr size_t kNodePrefetchDistance = 16;
 constexpr size_t kCacheLineBytes = 64;
 constexpr size_t kMaxPrefetchedBytes = 16 * kCacheLineBytes;
 constexpr uint32_t kUnusedSlot = UINT32_MAX;
@@ -46,17 +48,23 @@ void KeyJoiner::visit_batches(std::span<const uint32_t> batch_indexes, const aut
   }
 }
 
-// By the upper bits, because the slots and the filter use the lower ones.
-inline KeyJoiner::Partition& KeyJoiner::get_partition(uint32_t hash) {
-  return partitions_[uint64_t{hash} * partitions_.size() >> 32];
+// By the upper bits of the hash, because the slots and the filter use the lower ones.
+inline void KeyJoiner::add_node(std::span<Partition> partitions, const KeyEntry& entry,
+                                uint32_t batch_index) {
+  std::vector<Node>& nodes = partitions[uint64_t{entry.hash} * partitions.size() >> 32].nodes;
+  Node& node = nodes.emplace_back();
+  std::memcpy(&node.entry, &entry, sizeof entry);  // An assignment copies field by field.
+  node.batch_index = batch_index;
+  __builtin_prefetch(&node + std::min(kNodePrefetchDistance, nodes.capacity() - nodes.size()), 1);
 }
 
 void KeyJoiner::add_changed_entries(std::span<const uint32_t> batch_indexes) {
-  const size_t word_mask = filter_.size() - 1;
   visit_batches(batch_indexes, [&](uint32_t batch_index, std::span<const KeyEntry> entries) {
+    const std::span filter(filter_);
+    const std::span partitions(partitions_);
     for (const KeyEntry& entry : entries) {
-      filter_[entry.hash / 64 & word_mask] |= uint64_t{1} << entry.hash % 64;
-      get_partition(entry.hash).nodes.push_back({entry, batch_index});
+      filter[entry.hash / 64 & (filter.size() - 1)] |= uint64_t{1} << entry.hash % 64;
+      add_node(partitions, entry, batch_index);
     }
   });
 }
@@ -71,8 +79,9 @@ void KeyJoiner::add_matching_entries(std::span<const uint32_t> batch_indexes) {
       selection[count] = static_cast<uint16_t>(index);
       count += filter_[hash / 64 & word_mask] >> hash % 64 & 1;
     }
+    const std::span partitions(partitions_);
     for (const uint16_t index : std::span(selection).first(count))
-      get_partition(entries[index].hash).nodes.push_back({entries[index], batch_index});
+      add_node(partitions, entries[index], batch_index);
   });
 }
 

@@ -76,7 +76,8 @@ class KeyJoiner {
 
   // Calls visit(batch_index, entries) for the bucket's entries in each of `batch_indexes`.
   void visit_batches(std::span<const uint32_t> batch_indexes, const auto& visit) const;
-  Partition& get_partition(uint32_t hash);
+  static void add_node(std::span<Partition> partitions, const KeyEntry& entry,
+                       uint32_t batch_index);
   void add_changed_entries(std::span<const uint32_t> batch_indexes);
   void add_matching_entries(std::span<const uint32_t> batch_indexes);
   void fill_partitions();

@@ -70,17 +70,6 @@ std::vector<MergedEpochPointer> MergeService::read_epochs(Epoch first, Epoch las
   return epochs;
 }
 
-MergedEpochPointer MergeService::open_revision(const EpochIdentity& identity, uint64_t revision) {
-  const Epoch epoch = identity.epoch;
-  const MergeInput input{
-      std::make_shared<EpochSnapshot>(EpochSnapshot{
-          epoch, identity.digest, store_.read_quorum_objects(epoch, {ObjectKind::kBatch})}),
-      std::make_shared<EpochSnapshot>(EpochSnapshot{epoch - 1, identity.previous_digest})};
-  // After the read, so that it reflects an arrival or a deletion during the read.
-  if (read_epoch_identities(store_, epoch, epoch) != std::vector{identity}) return nullptr;
-  return find_merged_epoch(input, revision);
-}
-
 std::vector<EpochStatus> MergeService::read_statuses(Epoch first, Epoch last,
                                                      bool needs_flow_counts) {
   std::vector<EpochStatus> statuses;
@@ -144,8 +133,7 @@ void MergeService::prepare_epoch(const MergeInput& input) {
     save_overlay(input.get_epoch(), merged->get_overlay());
 }
 
-MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const SharedBytes& overlay,
-                                              std::optional<uint64_t> revision) {
+MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const SharedBytes& overlay) {
   try {
     auto merged = std::make_shared<const MergedEpoch>(
         input, overlay,
@@ -156,18 +144,16 @@ MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const Sha
           remove_merger(input.get_epoch());
         },
         [this, snapshot = input.snapshot] { return store_.load_batches(snapshot); });
-    if (!revision) revision = input.compute_revision(timing_);
-    return merged->get_revision() == revision ? merged : nullptr;
+    return merged->get_revision() == input.compute_revision(timing_) ? merged : nullptr;
   } catch (const CorruptDataError& error) {
     log_warning("ignoring the overlay of epoch {}: {}", input.get_epoch(), error.what());
     return nullptr;
   }
 }
 
-MergedEpochPointer MergeService::find_merged_epoch(const MergeInput& input,
-                                                   std::optional<uint64_t> revision) {
+MergedEpochPointer MergeService::find_merged_epoch(const MergeInput& input) {
   const auto try_open = [&](const SharedBytes& overlay) {
-    return overlay.empty() ? nullptr : open_overlay(input, overlay, revision);
+    return overlay.empty() ? nullptr : open_overlay(input, overlay);
   };
   const MergedEpochPointer unsaved = try_open(get_unsaved_overlay(input.get_epoch()));
   return unsaved ? unsaved : try_open(store_.read_cache_file(input.get_epoch(), kOverlayFileName));

@@ -28,11 +28,6 @@ class MergeService {
   std::vector<MergedEpochPointer> read_epochs(Epoch first, Epoch last,
                                               const std::stop_token& cancellation = {});
 
-  // Opens an epoch without reading its manifests or its predecessor, so the result's snapshot has
-  // only batches. `revision` is that of an earlier merge of `identity`. Null if the epoch has
-  // changed or has no overlay of that revision. Throws UnavailableError.
-  MergedEpochPointer open_revision(const EpochIdentity& identity, uint64_t revision);
-
   // Describes the epochs of read_epochs. It merges only if `needs_flow_counts`.
   std::vector<EpochStatus> read_statuses(Epoch first, Epoch last, bool needs_flow_counts = false);
 
@@ -56,11 +51,9 @@ class MergeService {
 
  private:
   std::vector<MergeInput> read_inputs(Epoch first, Epoch last);
-  // Null if `overlay` is corrupt or of another revision. The default `revision` is that of `input`.
-  MergedEpochPointer open_overlay(const MergeInput& input, const SharedBytes& overlay,
-                                  std::optional<uint64_t> revision = {});
-  MergedEpochPointer find_merged_epoch(const MergeInput& input,
-                                       std::optional<uint64_t> revision = {});
+  // Null if `overlay` is corrupt or of another revision.
+  MergedEpochPointer open_overlay(const MergeInput& input, const SharedBytes& overlay);
+  MergedEpochPointer find_merged_epoch(const MergeInput& input);
   MergedEpochPointer find_or_merge_epoch(const MergeInput& stored_input);
   // The caller of these four holds merge_mutex_.
   EpochMerger& get_merger(Epoch epoch);

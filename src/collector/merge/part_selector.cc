@@ -34,11 +34,12 @@ void PartSelector::select_parts(std::span<MergePart> parts, std::span<MergePart>
   find_eligible_parts(previous_parts, epoch_ - 1, previous_eligible_);
   find_eligible_parts(parts, epoch_, candidates_);
   // Eligibility must not depend on manifests, because the next epoch's merge does not read them.
-  for (MergePart& part : parts) {
-    evidence.mark_discards(key, false, part);
-    part.has_unreliable_ttl = evidence.has_raised_ttls();
+  for (MergePart& part : parts) part.has_unreliable_ttl = evidence.has_raised_ttls();
+  const auto is_discard = [](const MergePart& part) { return part.context.next == kDiscardHop; };
+  if (std::ranges::any_of(parts, is_discard) || std::ranges::any_of(previous_parts, is_discard)) {
+    for (MergePart& part : parts) evidence.mark_discards(key, false, part);
+    for (MergePart& part : previous_parts) evidence.mark_discards(key, true, part);
   }
-  for (MergePart& part : previous_parts) evidence.mark_discards(key, true, part);
   mark_translated_parts(parts, parts);
   mark_translated_parts(parts, previous_parts);
   translated_.clear();

@@ -30,6 +30,10 @@ enum class ColumnEncoding : uint8_t {
 
 // Chooses the bit widths that give the least size. At most kMaxColumnSize values.
 void append_column(std::vector<uint64_t> values, ColumnEncoding encoding, std::string& output);
+// The same bytes as append_column with kSparse for `size` values, which are 0 except that `values`
+// are at the ascending `indexes`. It takes no time for the zeros if those are most.
+void append_sparse_column(uint32_t size, std::span<const uint32_t> indexes,
+                          std::vector<uint64_t> values, std::string& output);
 
 inline constexpr size_t kMaxLevelCount = 6;
 

@@ -149,6 +149,17 @@ void append_continuations(std::vector<uint64_t>& values, unsigned width, bool ha
   bitmap.append_to(output);
 }
 
+// `values` are those of `first_level`.
+void append_levels(std::vector<uint64_t>& values, const ColumnHeader& header, size_t first_level,
+                   std::string& output) {
+  const bool has_runs = header.encoding == ColumnEncoding::kRunLength;
+  for (size_t level = first_level; level < header.level_count; ++level) {
+    if (level > first_level)
+      append_continuations(values, header.widths[level - 1], has_runs, output);
+    append_low_bits(values, header.widths[level], output);
+  }
+}
+
 }  // namespace
 
 void append_column(std::vector<uint64_t> values, ColumnEncoding encoding, std::string& output) {
@@ -166,10 +177,27 @@ void append_column(std::vector<uint64_t> values, ColumnEncoding encoding, std::s
   choose_widths(values.size(), compute_level_sizes(values, has_runs), header);
   append_value(header, output);
   append_values(table, output);
-  for (size_t level = 0; level < header.level_count; ++level) {
-    if (level > 0) append_continuations(values, header.widths[level - 1], has_runs, output);
-    append_low_bits(values, header.widths[level], output);
+  append_levels(values, header, 0, output);
+}
+
+void append_sparse_column(uint32_t size, std::span<const uint32_t> indexes,
+                          std::vector<uint64_t> values, std::string& output) {
+  ColumnHeader header;
+  choose_widths(size, compute_level_sizes(values, /*has_runs=*/false), header);
+  if (header.widths[0] != 0 || header.level_count == 1 || values.size() == size) {
+    std::vector<uint64_t> all_values(size);
+    for (size_t index = 0; index < values.size(); ++index)
+      all_values[indexes[index]] = values[index];
+    return append_column(std::move(all_values), ColumnEncoding::kSparse, output);
   }
+  append_value(header, output);
+  append_low_bits({}, 0, output);
+  RankBitmapBuilder bitmap(size);
+  for (size_t index = 0; index < values.size(); ++index)
+    bitmap.set_bit(indexes[index], values[index] != 0);
+  bitmap.append_to(output);
+  std::erase(values, 0);
+  append_levels(values, header, 1, output);
 }
 
 }  // namespace flowstitch

@@ -58,22 +58,6 @@ TEST_F(MergeServiceTest, LateObjectsReviseTheirEpochAndTheNext) {
   EXPECT_EQ(read_flow_bytes(), 0) << "routes must prove nothing";
 }
 
-TEST_F(MergeServiceTest, OpensARevisionWithoutManifestsOnlyWhileItIsCurrent) {
-  save_packet(1, -10, 100);
-  save_packet(0, 10, 100);
-  store_.write_quorum({{kEpoch, ObjectKind::kManifest}, SharedBytes(std::string())});
-  const EpochIdentity identity = read_epoch()->get_identity();
-  const uint64_t revision = read_epoch()->get_revision();
-  const MergedEpochPointer opened = service_.open_revision(identity, revision);
-  ASSERT_NE(opened, nullptr);
-  EXPECT_EQ(opened->get_snapshot().objects.size(), 1);
-  EXPECT_TRUE(read_rows(*opened, RowKind::kFlows) == read_rows(*read_epoch(), RowKind::kFlows));
-  EXPECT_EQ(service_.open_revision(identity, revision + 1), nullptr);
-
-  save_packet(0, -20, 100);
-  EXPECT_EQ(service_.open_revision(identity, revision), nullptr);
-}
-
 TEST_F(MergeServiceTest, RetentionChangesNoCounterOfAServedEpoch) {
   save_packet(1, -10, 100);
   save_packet(0, 10, 100);

@@ -47,6 +47,28 @@ TEST(ColumnTest, EveryAccessMethodReturnsTheEncodedValues) {
   }
 }
 
+TEST(ColumnTest, ASparseColumnHasTheBytesOfADenseOne) {
+  for (unsigned seed = 0; seed < 500; ++seed) {
+    std::mt19937_64 random(seed);
+    std::vector<uint64_t> all_values = generate_values(ColumnEncoding::kSparse, random);
+    std::vector<uint32_t> indexes;
+    std::vector<uint64_t> values;
+    for (uint32_t index = 0; index < all_values.size(); ++index) {
+      if (random() % (1 + seed % 50) != 0) {
+        all_values[index] = 0;
+        continue;
+      }
+      indexes.push_back(index);
+      values.push_back(all_values[index]);
+    }
+    std::string expected;
+    append_column(all_values, ColumnEncoding::kSparse, expected);
+    std::string bytes;
+    append_sparse_column(all_values.size(), indexes, values, bytes);
+    ASSERT_TRUE(bytes == expected) << seed;
+  }
+}
+
 TEST(ColumnTest, OutliersDoNotWidenTheOtherValues) {
   std::vector<uint64_t> values(10'000, 7);
   values[5] = UINT64_MAX;
