@@ -1,0 +1,3 @@
+add_executable(standby_benchmark standby_benchmark.cc)
+target_include_directories(standby_benchmark PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(standby_benchmark PRIVATE flowstitch_router_node)
