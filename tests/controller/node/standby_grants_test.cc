@@ -1,0 +1,50 @@
+#include "controller/node/standby_grants.h"
+
+#include <gtest/gtest.h>
+
+namespace flowstitch::controller {
+namespace {
+
+// Epochs begin at multiples of 60 s.
+class StandbyGrantsTest : public testing::Test {
+ protected:
+  // Makes `info_` the next version, and returns its grant_from_us in seconds.
+  int64_t publish_version(int64_t commit_seconds, int64_t cutover_seconds) {
+    info_.set_version(info_.version() + 1);
+    info_.set_commit_us(commit_seconds * kSecondUs);
+    info_.set_cutover_us(cutover_seconds * kSecondUs);
+    info_.set_grant_from_us(choose_grant_from_us(config_, previous_, info_));
+    previous_ = info_;
+    return info_.grant_from_us() / kSecondUs;
+  }
+
+  ControllerConfig config_{.timing = {.epoch_us = 60 * kSecondUs}};
+  pb::VersionInfo previous_;
+  pb::VersionInfo info_;
+};
+
+TEST_F(StandbyGrantsTest, ARepairGrantsItsEpochAndAPlanForTheBoundaryOnlyTheNextOne) {
+  EXPECT_EQ(publish_version(620, 625), 600);
+  EXPECT_EQ(publish_version(657, 662), 600);
+  EXPECT_EQ(publish_version(710, 720), 720);
+  config_.uses_standby = false;
+  EXPECT_EQ(publish_version(730, 735), 0);
+}
+
+TEST_F(StandbyGrantsTest, NoVersionGrantsAFencedShareForTheTimeBeforeItsCutover) {
+  info_.add_fenced_routers(3);
+  info_.add_takeover_versions(1);
+  EXPECT_EQ(publish_version(620, 625), 625);
+  EXPECT_EQ(publish_version(630, 635), 625);
+  EXPECT_EQ(publish_version(670, 675), 660);
+  info_.set_takeover_versions(0, info_.version() + 1);
+  EXPECT_EQ(publish_version(680, 685), 685);
+}
+
+TEST_F(StandbyGrantsTest, IgnoresAPredecessorWhoseClockWasFarAhead) {
+  EXPECT_EQ(publish_version(6020, 6025), 6000);
+  EXPECT_EQ(publish_version(620, 625), 600);
+}
+
+}  // namespace
+}  // namespace flowstitch::controller
