@@ -62,6 +62,10 @@ void intercept_message(Cluster& cluster, NodeId destination, Message& message) {
   auto assignment = parse_proto<pb::Assignment>(message.header.view());
   cluster.checker.check_assignment(assignment);
   if (message.channel == Channel::kVersion) cluster.checker.check_confirmation(assignment);
+  if (cluster.bug == InjectedBug::kEarlyGrants) {
+    for (pb::VersionRanges& version : *assignment.mutable_versions()) version.set_grant_from_us(1);
+    message = make_message(message.channel, assignment);
+  }
   if (cluster.bug != InjectedBug::kOverlappingRanges || destination.index != 0) return;
   for (pb::VersionRanges& version : *assignment.mutable_versions()) {
     std::vector<ContextRanges> contexts = decode_range_table(0, version.ranges());

@@ -6,6 +6,7 @@
 #include "router/node/stop_record.h"
 #include "tests/simulation/chain_checker.h"
 #include "tests/simulation/fence_checker.h"
+#include "tests/simulation/grant_checker.h"
 #include "tests/simulation/process.h"
 #include "tests/simulation/run_checker.h"
 #include "tests/support/memory_etcd.h"
@@ -40,6 +41,7 @@ struct Cluster {
   Checker checker;
   ChainChecker chain_checker{checker};
   FenceChecker fence_checker{traffic, checker, list_hash_keys()};
+  GrantChecker grant_checker{checker};
   StorageSetup storage;
   StorageChecker storage_checker;
   RunChecker run_checker{storage_checker, checker};

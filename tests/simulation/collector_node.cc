@@ -60,6 +60,7 @@ class ObservedDisk final : public ForwardingDisk {
       if (cluster_.profile == Profile::kCompaction && info.id.kind == ObjectKind::kBatch) {
         cluster_.run_checker.observe_batch(host_.id.index, {info.id, content});
       }
+      cluster_.grant_checker.observe_sync({info.id, content});
       cluster_.fence_checker.observe_sync(host_.id.index, {info.id, content});
       cluster_.storage_checker.observe_sync(host_.id.index, {info.id, content},
                                             host_.process->get_wrong_offset_us());

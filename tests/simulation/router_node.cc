@@ -10,6 +10,10 @@ void inject_manifest_bug(InjectedBug bug, StoredObject& object) {
   auto manifest = parse_proto<pb::Manifest>(object.content.view());
   if (bug == InjectedBug::kHiddenCaptureDrops) manifest.clear_drops();
   if (bug == InjectedBug::kUnlinkedManifests) manifest.clear_link();
+  if (bug == InjectedBug::kAuditedStandby) {
+    pb::AuditList& list = *manifest.mutable_measurement()->mutable_audit_list();
+    *list.mutable_record_fingerprints() = list.fingerprints();
+  }
   if (bug == InjectedBug::kHiddenRefusals) {
     manifest.set_retained_share(1);
     for (pb::ClaimTerms& terms : *manifest.mutable_claims()->mutable_terms())
@@ -106,6 +110,7 @@ void start_router(Cluster& cluster, Process& process) {
       .handle_closed_epoch =
           [&](int64_t now_us, std::vector<UploadObject> objects) {
             inject_manifest_bug(cluster.bug, objects.back().object);
+            cluster.grant_checker.check_export(objects, cluster.list_hash_keys());
             cluster.fence_checker.observe_closed_epoch(objects);
             const ObjectId id = objects.back().object.id;
             const bool is_stopping = now_us < cluster.timing.get_end_us(id.epoch);

@@ -30,6 +30,8 @@ enum class Property {
   kFencedRanges,     // A range of a running process moves only if it gains an owner on every path.
   kMovedRecords,     // A fenced router saves no record of a moved range.
   kKeptRecords,      // It saves all of its other records.
+  kGrantedRecords,   // A router exports a flow only under a version that grants it.
+  kAuditedRecords,   // It audits a flow as recorded only if it exports it.
 };
 
 // Defects that a test injects around the production code, to show that each checker can fail.
@@ -61,6 +63,8 @@ enum class InjectedBug {
   kSilenceAsStop,        // Controllers take a router that is cut off for an ended process.
   kNarrowCuts,           // Routers learn of no moved range of a partial fence.
   kWideCuts,             // They learn that those contexts have lost all hashes.
+  kEarlyGrants,          // Routers grant the whole epoch, whatever a version states.
+  kAuditedStandby,       // Audit lists name every flow in the table as recorded.
 };
 
 enum class Profile {

@@ -53,7 +53,8 @@ class SimulationTest : public testing::Test {
 TEST_F(SimulationTest, KeepsEveryPromiseUnderRandomFaults) {
   run_seeds(kSeedCount, Profile::kBasic,
             {"gap_OVERFLOW", "gap_CLOCK_ERROR", "failed_upload", "duplicate_record",
-             "version_key_rotation", "unavailable_answer", "awaited_credit"});
+             "version_key_rotation", "unavailable_answer", "awaited_credit", "granted_record",
+             "audited_record"});
 }
 
 TEST_F(SimulationTest, KeepsEveryPromiseWhileARouterIsCutOffForLong) {
@@ -141,6 +142,12 @@ TEST_F(SimulationTest, EachCheckerDetectsAnInjectedBug) {
   EXPECT_TRUE(is_detected(InjectedBug::kHiddenCaptureDrops, Property::kExplicitGaps));
   EXPECT_TRUE(is_detected(InjectedBug::kUnguardedCommit, Property::kSingleLeader));
   EXPECT_TRUE(is_detected(InjectedBug::kNoReplicaCopies, Property::kConvergence));
+}
+
+TEST_F(SimulationTest, EachGrantCheckerDetectsAnInjectedBug) {
+  EXPECT_TRUE(is_detected(InjectedBug::kOverlappingRanges, Property::kGrantedRecords));
+  EXPECT_TRUE(is_detected(InjectedBug::kEarlyGrants, Property::kGrantedRecords));
+  EXPECT_TRUE(is_detected(InjectedBug::kAuditedStandby, Property::kAuditedRecords));
 }
 
 TEST_F(SimulationTest, EachStorageCheckerDetectsAnInjectedBug) {

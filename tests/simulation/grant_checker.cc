@@ -1,0 +1,76 @@
+#include "tests/simulation/grant_checker.h"
+
+#include <set>
+
+#include "common/base/hash_ranges.h"
+#include "common/batch/batch_reader.h"
+#include "common/batch/flow_fingerprint.h"
+#include "common/protocol/manifest.h"
+#include "common/protocol/range_table.h"
+
+namespace flowstitch::simulation {
+
+void GrantChecker::observe_sync(const StoredObject& object) {
+  if (object.id.kind != ObjectKind::kVersion || object.id.epoch == kPermanentEpoch ||
+      versions_.contains(object.id.sequence))
+    return;
+  const VersionPointer version = decode_version(object.content.view());
+  versions_[version->get_number()] = version;
+  if (const uint32_t number = version->get_info().next_key_version()) versions_[number] = version;
+}
+
+void GrantChecker::check_export(std::span<const UploadObject> objects,
+                                const std::map<uint32_t, HashKey>& hash_keys) {
+  const pb::Manifest manifest = decode_manifest(objects.back().object.content.view());
+  std::set<uint64_t> fingerprints;
+  for (const UploadObject& batch : objects.first(objects.size() - 1)) {
+    for (const FlowRecord& record : decode_batch(batch.object.content.view())) {
+      fingerprints.insert(compute_flow_fingerprint(record.key));
+      check_record(record, hash_keys, manifest);
+    }
+  }
+  for (const uint64_t fingerprint : manifest.measurement().audit_list().record_fingerprints()) {
+    checker_.increment_counter("audited_record");
+    if (fingerprints.contains(fingerprint)) continue;
+    checker_.add_violation(
+        Property::kAuditedRecords,
+        fmt::format("router {} audits a flow as recorded that it does not export",
+                    objects.back().object.id.source));
+  }
+}
+
+void GrantChecker::check_record(const FlowRecord& record,
+                                const std::map<uint32_t, HashKey>& hash_keys,
+                                const pb::Manifest& manifest) {
+  const auto add_violation = [&](std::string_view defect) {
+    checker_.add_violation(
+        Property::kGrantedRecords,
+        fmt::format("router {} exports flow {} under version {}, {}", record.context.router,
+                    get_flow_id(record.key), record.version, defect));
+  };
+  const auto entry = versions_.find(record.version);
+  if (entry == versions_.end()) return add_violation("which does not exist");
+  const pb::VersionInfo& info = entry->second->get_info();
+  const auto contexts =
+      decode_range_table(record.context.router, entry->second->get_table(record.context.router));
+  const auto context = std::ranges::find(contexts, record.context, &ContextRanges::context);
+  const auto is_granted = [&](uint32_t key_id) {
+    return context != contexts.end() &&
+           contains_hash(context->ranges,
+                         FlowHasher(hash_keys.at(key_id)).hash_key(record.key).position);
+  };
+  const bool is_for_next_key = record.version == info.next_key_version();
+  if (!is_granted(is_for_next_key ? info.hash_keys().next_key_id() : manifest.hash_key_id()))
+    return add_violation("which does not grant its hash");
+
+  // The margin is for the clocks of the router and the leader.
+  const int64_t last_us = record.sum_parts().last_us;
+  if (last_us + 2 * manifest.clock_error_us() + kSecondUs >= info.commit_us() ||
+      checker_.has_clock_stepped())
+    return;
+  checker_.increment_counter("granted_record");
+  if (info.grant_from_us() == 0 || last_us < info.grant_from_us())
+    add_violation("but it ended before the grant begins");
+}
+
+}  // namespace flowstitch::simulation
