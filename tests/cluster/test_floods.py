@@ -4,7 +4,13 @@ import ipaddress
 import json
 
 import pytest
-from cluster_support import append_table, generate_scenario, run_flowstitch, start_cluster
+from cluster_support import (
+    append_table,
+    generate_scenario,
+    run_flowstitch,
+    run_testbed,
+    start_cluster,
+)
 
 FLOODED_EPOCH_INDEXES = (2, 3)
 
@@ -87,3 +93,14 @@ def test_only_the_bill_of_the_flooded_customer_states_the_share(flooded, tmp_pat
             assert 0 < bill["flood_retained_share"] < 0.5 and bill["flood_refused_bytes"] > 0
     note = flooded.run_client(*arguments).partition("These bills may be too low")[2]
     assert "victim" in note and "bystander" not in note
+
+
+def test_reroutes_threefold_surges_and_restarts_are_not_floods(tmp_path):
+    """The tables are full, so a report would name any prefix that a router took for a flood."""
+    options = ["--realistic", "--family=rings", "--link-changes=10", "--surges=6", "--budget=2000"]
+    scenario_path = generate_scenario(tmp_path, *options, "--epochs=4", routers=12, flows=40_000)
+    router = (tmp_path / "demands.csv").read_text().splitlines()[1].split(",")[0]
+    append_table(scenario_path, "event", kind="kill", node=f"router:{router}", at=6, duration=1)
+    summary = run_testbed(scenario_path, tmp_path / "run")
+    assert summary["worst_missing_flow_share"] > 0.2
+    assert [epoch["flood_filters"] for epoch in summary["epochs"]] == [[]] * 4

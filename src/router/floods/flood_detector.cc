@@ -30,17 +30,20 @@ constexpr double kMinGroupFactor = 2;  // Against the group's usual rate.
 // In budgets per epoch. Doubles with every third listed flood, so small ones never fill the list.
 constexpr double kMinFloodRate = 1.0 / 16;
 constexpr double kFloodsPerDoubling = 3;
-constexpr size_t kTrackedFlowRegisterCount = size_t{1} << 14;
+constexpr size_t kTrackedFlowRegisterCount = 2048;
 
-// A surge or a reroute can give a prefix many new flows too, but those carry data.
+// A surge or a reroute can give a prefix many new flows too, so a suspect must pass one more test:
+// 1. Its flows are tiny, and three quarters of them begin with the same packet length.
 constexpr double kMaxFloodBytesPerFlow = 256;
-constexpr double kMaxFloodPacketsPerFlow = 1.1;
-constexpr double kOverwhelmingRate = 32;  // In budgets per epoch. Any such flows are a flood.
-// The flows that the first and the third of those tests need, and the duration for the second.
+// 2. Its flows have one packet, long after real ones would have had a second.
+constexpr double kMaxFloodPacketsPerFlow = 1.25;
+constexpr double kMinPacketTestDuration = 2 * kReviewInterval;
+// 3. It has many budgets of flows per epoch, and more than a surge of all of the router's traffic.
+constexpr double kOverwhelmingBudgetFactor = 16;
+constexpr double kOverwhelmingTrafficFactor = 4;
+constexpr double kOverwhelmingCountFactor = 4;  // Against the flows that the other tests need.
 constexpr double kMinJudgedFlowCount = 64;
 constexpr double kMinJudgedBudgetShare = 1.0 / 256;
-constexpr double kOverwhelmingCountFactor = 8;
-constexpr double kMinPacketTestDuration = 1.0 / 32;
 constexpr double kMaxSuspectDuration = 0.5;
 // The real flows of a flood prefix may be this many times as large as the router's mean.
 constexpr double kUsualSizeTolerance = 2;
@@ -50,8 +53,9 @@ constexpr double kUsualSizeTolerance = 2;
 FloodDetector::FloodDetector(int64_t epoch_us, uint32_t record_budget, size_t max_context_count)
     : epoch_us_(static_cast<double>(epoch_us)),
       groups_(kGroupCapacity),
-      search_(kRecentFlowCapacity, max_context_count),
-      tracked_flows_(kTrackedFlowRegisterCount) {
+      search_(kRecentFlowCapacity, max_context_count) {
+  while (tracked_flows_.size() < tracked_.size())
+    tracked_flows_.emplace_back(kTrackedFlowRegisterCount);
   recent_flows_.reserve(kRecentFlowCapacity);
   recent_times_.reserve(kRecentFlowCapacity);
   floods_.reserve(kMaxFloodCount);
@@ -62,7 +66,6 @@ void FloodDetector::start_epoch(int64_t start_us, uint32_t record_budget) {
   if (last_time_us_) advance_time(start_us);
   record_budget_ = record_budget;
   sampling_interval_ = std::max(record_budget_ / kSampledFlowsPerBudget, 1.0);
-  tracked_flows_.clear();
   const std::span listed(tracked_.data(), floods_.size());
   std::ranges::sort(listed, std::greater(), &TrackedPrefix::rate);
   floods_.clear();
@@ -82,8 +85,13 @@ void FloodDetector::inherit_flood(const Flood& flood) {
     list_flood(flood, INFINITY);
 }
 
+void FloodDetector::start_tracking(size_t index, const Flood& flood, double rate) {
+  tracked_[index] = {flood, {}, time_, rate};
+  tracked_flows_[index].clear();
+}
+
 void FloodDetector::list_flood(const Flood& flood, double rate) {
-  tracked_[floods_.size()] = {flood, {}, time_, rate};
+  start_tracking(floods_.size(), flood, rate);
   matcher_.add_prefix(floods_.size(), flood.prefix);
   floods_.push_back(flood);
 }
@@ -110,9 +118,9 @@ void FloodDetector::advance_time(int64_t time_us) {
                    usual_counts_.byte_count * kUsualCountDecay};
   for (TrackedPrefix& tracked : std::span(tracked_.data(), floods_.size())) {
     const double duration = time_ - tracked.begin_time;
-    if (duration < 2 * kReviewInterval) continue;
+    if (duration < kMinPacketTestDuration) continue;
     const double rate = has_flood_traffic(tracked, 0.5) ? tracked.counts.flow_count / duration : 0;
-    tracked = {tracked.flood, {}, time_, rate};
+    start_tracking(&tracked - tracked_.data(), tracked.flood, rate);
   }
 }
 
@@ -200,11 +208,9 @@ void FloodDetector::add_suspect(const FloodPrefix& prefix) {
   constexpr double kRecordsPerNewFlow = 1.5;
   const double record_count =
       owned_prefix_rate * std::min(kRecordsPerNewFlow, record_budget_ / (owned_rate + 1));
-  suspect = {{prefix, static_cast<float>(history_.estimate_prefix_rate(prefix)),
-              static_cast<uint32_t>(record_count)},
-             {},
-             time_};
+  const auto usual_rate = static_cast<float>(history_.estimate_prefix_rate(prefix));
   const size_t index = &suspect - tracked_.data();
+  start_tracking(index, {prefix, usual_rate, static_cast<uint32_t>(record_count)}, 0);
   matcher_.remove_prefixes(IndexSet{1} << index);
   matcher_.add_prefix(index, prefix);
 }
@@ -221,14 +227,21 @@ bool FloodDetector::has_flood_traffic(const TrackedPrefix& tracked, double thres
   // Of the router's usual counts, the share that the prefix's real flows may have.
   const double usual_share = kUsualSizeTolerance * usual_count / (usual_counts_.flow_count + 1);
   const double min_count = std::max(kMinJudgedFlowCount, kMinJudgedBudgetShare * record_budget_);
-  const bool has_small_flows =
-      byte_count - usual_share * usual_counts_.byte_count <= kMaxFloodBytesPerFlow * flow_count;
-  const bool has_single_packets = duration >= kMinPacketTestDuration &&
-                                  packet_count - usual_share * usual_counts_.packet_count <=
-                                      kMaxFloodPacketsPerFlow * flow_count;
-  const bool is_overwhelming = flow_count >= std::max(kOverwhelmingCountFactor * min_count,
-                                                      kOverwhelmingRate * budget_count);
-  return has_small_flows || has_single_packets || is_overwhelming;
+  const CommonLength& first_packets = tracked.first_packets;
+  const bool has_one_length = 2 * first_packets.lead >= first_packets.packet_count;
+  const bool has_tiny_flows =
+      has_one_length && first_packets.length <= kMaxFloodBytesPerFlow &&
+      byte_count <= kMaxFloodBytesPerFlow * flow_count + usual_share * usual_counts_.byte_count;
+  const bool has_single_packets =
+      duration >= kMinPacketTestDuration &&
+      packet_count <= kMaxFloodPacketsPerFlow * flow_count +
+                          (has_one_length ? usual_share * usual_counts_.packet_count : 0);
+  const double overwhelming_rate = std::max(kOverwhelmingBudgetFactor * record_budget_,
+                                            kOverwhelmingTrafficFactor * history_.get_total_rate());
+  const bool is_overwhelming =
+      flow_count >= std::max(kOverwhelmingCountFactor * min_count,
+                             threshold_share * overwhelming_rate * duration);
+  return has_tiny_flows || has_single_packets || is_overwhelming;
 }
 
 void FloodDetector::finish_batch(const ParsedPacket& last_packet, size_t packet_count,
@@ -250,7 +263,7 @@ void FloodDetector::judge_suspects(const FlowHandler& handle_flood_flow) {
     if (flow_count < min_count && duration < kMaxSuspectDuration) continue;
     const bool is_flood = flow_count >= min_count && has_flood_traffic(suspect, 1) &&
                           flow_count >= get_min_rate() * duration;
-    if (!is_flood && duration < 2 * kMinPacketTestDuration) continue;
+    if (!is_flood && duration < kMinPacketTestDuration) continue;
     matcher_.remove_prefixes(rest & -rest);
     if (!is_flood || floods_.size() == kMaxFloodCount) continue;
     list_flood(suspect.flood, flow_count / std::max(duration, 1 / epoch_us_));

@@ -50,9 +50,10 @@ class FloodDetector {
   std::optional<double> count_packet(const ParsedPacket& packet, FlowHash hash) {
     const PrefixMatcher::IndexSet matches = matcher_.find_matches(packet.key);
     if (matches == 0) return std::nullopt;
-    const double flow_count = tracked_flows_.add_item(hash.get_bits());
     const size_t index = std::countr_zero(matches);
+    const double flow_count = tracked_flows_[index].add_item(hash.get_bits());
     tracked_[index].counts.add_packets(flow_count, 1, packet.ip_length);
+    if (flow_count > 0) tracked_[index].first_packets.add_length(packet.ip_length);
     if (index >= kMaxFloodCount) return std::nullopt;
     flood_flow_count_ += flow_count;
     return flow_count;
@@ -71,7 +72,7 @@ class FloodDetector {
                     const FlowHandler& handle_flood_flow);
 
   std::span<const Flood> get_floods() const { return floods_; }
-  // Of all listed floods since construction, counted once per epoch.
+  // Of all listed floods since construction. A long flow counts several times per epoch.
   double get_flood_flow_count() const { return flood_flow_count_; }
 
  private:
@@ -87,11 +88,25 @@ class FloodDetector {
     }
   };
 
+  // The Boyer-Moore majority vote.
+  struct CommonLength {
+    uint32_t length = 0;
+    int64_t lead = 0;  // At least the packets of the most common length, less all other packets.
+    int64_t packet_count = 0;
+
+    void add_length(uint32_t other) {
+      if (lead == 0) length = other;
+      lead += other == length ? 1 : -1;
+      ++packet_count;
+    }
+  };
+
   struct TrackedPrefix {
     Flood flood;
     TrafficCounts counts;  // Since `begin_time`.
     double begin_time = 0;
-    double rate = 0;  // Of a listed flood, in its last interval. 0 if it has ended.
+    double rate = 0;                  // Of a listed flood, in its last interval. 0 if it has ended.
+    CommonLength first_packets = {};  // Of a sample of the flows.
   };
 
   // The sampled flows of a group since its last test.
@@ -111,6 +126,7 @@ class FloodDetector {
   void find_suspects(uint64_t first_sequence);
   void add_suspect(const FloodPrefix& prefix);
   void judge_suspects(const FlowHandler& handle_flood_flow);
+  void start_tracking(size_t index, const Flood& flood, double rate);
   void list_flood(const Flood& flood, double rate);
   // The rate by which the next flood must exceed its history.
   double get_min_rate() const;
@@ -142,7 +158,7 @@ class FloodDetector {
   // The floods, and from kMaxFloodCount on the suspects. `matcher_` has the same indexes.
   std::array<TrackedPrefix, kMaxFloodCount + kMaxSuspectCount> tracked_{};
   PrefixMatcher matcher_;
-  DistinctSketch tracked_flows_;
+  std::vector<DistinctSketch> tracked_flows_;  // In one, a large flood would hide the others.
   double flood_flow_count_ = 0;
 };
 

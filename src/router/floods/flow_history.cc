@@ -21,6 +21,7 @@ float FlowHistory::resample_weight(float weight) {
 
 void FlowHistory::add_flow(const SampledFlow& flow) {
   last_weight_ = flow.weight;
+  total_weight_ += flow.weight;
   const float weight = resample_weight(flow.weight);
   if (weight == 0) return;
   flows_.emplace_back(flow).weight = weight;
@@ -34,7 +35,9 @@ void FlowHistory::restore_usual_rate(const Flood& flood) {
   if (missing_rate <= 0) return;
   SampledFlow flow{{.ip_version = prefix.ip_version}, static_cast<float>(missing_rate * duration_)};
   (prefix.is_source ? flow.key.src_addr : flow.key.dst_addr) = prefix.address;
+  const double last_weight = last_weight_;
   add_flow(flow);
+  last_weight_ = last_weight;
 }
 
 void FlowHistory::halve_sample() {
@@ -57,6 +60,7 @@ void FlowHistory::add_duration(double duration, std::span<const Flood> floods) {
       flow.weight *= static_cast<float>(is_withheld ? new_duration / duration_ : decay);
     }
     min_weight_ *= decay;
+    total_weight_ *= decay;
   }
   duration_ = new_duration;
 }

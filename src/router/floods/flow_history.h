@@ -29,6 +29,7 @@ class FlowHistory {
   void restore_usual_rate(const Flood& flood);
 
   double get_duration() const { return duration_; }
+  double get_total_rate() const { return duration_ > 0 ? total_weight_ / duration_ : 0; }
   // The rate that may lack a sampled flow.
   double get_resolution() const { return (min_weight_ + last_weight_) / duration_; }
   // The rate of the flows for which matches(const SampledFlow&) holds.
@@ -50,6 +51,7 @@ class FlowHistory {
 
   std::vector<SampledFlow> flows_;
   double duration_ = 0;
+  double total_weight_ = 0;
   double min_weight_ = 0;  // The sampling interval; 0 until the sample has been full.
   double unsampled_weight_ = 0;
   double last_weight_ = 0;

@@ -52,6 +52,7 @@ class Recorder {
   // Reads the queued packets from before `now_us` and applies the boundaries among them.
   void process_packets(int64_t now_us);
 
+  void inherit_floods(std::span<const Flood> floods) { sampler_.inherit_floods(floods); }
   void withhold_budget(uint32_t record_count) { sampler_.withhold_budget(record_count); }
   // Applies from the next epoch on.
   void set_next_record_budget(uint32_t record_budget) { next_record_budget_ = record_budget; }

@@ -41,6 +41,15 @@ void discard_future_epochs(const Timing& timing, int64_t now_us, std::vector<Epo
   }
 }
 
+// In epochs. A new process has no history, so it would take a flood in progress for usual traffic.
+constexpr Epoch kMaxInheritedFloodAge = 60;
+
+std::vector<Flood> list_floods(const RecordStore& records) {
+  std::vector<Flood> floods;
+  for (const FloodStatus& status : records.get_floods()) floods.push_back(status.flood);
+  return floods;
+}
+
 }  // namespace
 
 Router::Router(const RouterOptions& options, RouterEnvironment environment, int64_t now_us)
@@ -75,6 +84,10 @@ void Router::recover_and_start(int64_t now_us) {
   std::optional<RouterAssignment> assignment;
   if (!recovered.empty()) assignment = restore_assignment(recovered.back(), epoch);
   const NumberedHashKey key = assignment ? assignment->get_key(epoch) : get_newest_key(hash_keys_);
+  StopRecord& stop = options_.previous_stop;
+  if (stop.epoch + kMaxInheritedFloodAge < epoch) stop.floods.clear();
+  if (!recovered.empty() && !recovered.back().checkpoint.is_closed())
+    stop.floods = list_floods(*recovered.back().records);
   std::optional<EpochState> resumed;
   if (assignment && can_resume(recovered.back(), key.id, now_us)) {
     resumed = std::move(recovered.back());
@@ -96,6 +109,7 @@ void Router::recover_and_start(int64_t now_us) {
   save_key_changes();
   recorder_.start_measuring(now_us, assignment.value_or(RouterAssignment{.key = key}),
                             std::move(resumed));
+  recorder_.inherit_floods(stop.floods);
   recorder_.withhold_budget(options_.previous_stop.get_record_count(epoch));
   if (assignment) adopt_assignment(now_us, std::move(*assignment));
 }
@@ -132,7 +146,7 @@ bool Router::can_resume(const EpochState& state, uint32_t hash_key_id, int64_t n
 
 void Router::add_to_stop_record(Epoch epoch, uint32_t record_count) {
   StopRecord& record = options_.previous_stop;
-  record = {epoch, record.get_record_count(epoch) + record_count};
+  record = {epoch, record.get_record_count(epoch) + record_count, std::move(record.floods)};
   if (environment_.save_stop_record) environment_.save_stop_record(record);
 }
 
@@ -197,6 +211,7 @@ void Router::apply_options(const RouterOptions& options) {
 void Router::stop_recording(int64_t now_us) {
   handle_tick(now_us);
   const uint32_t record_count = recorder_.get_sampler().get_record_count();
+  options_.previous_stop.floods = list_floods(recorder_.get_sampler().get_table());
   recorder_.stop_recording();
   add_to_stop_record(options_.timing.get_epoch(recorder_.get_processed_us()), record_count);
   exporter_.upload_all_epochs();
@@ -278,6 +293,11 @@ void Router::finish_epoch(Epoch epoch, const Sampler& sampler, pb::Manifest& man
   if (sampler.get_retained_share() < 1) {
     log_warning("epoch {}: the table of {} records was full, and about {:.0f} flows were refused",
                 epoch, sampler.get_table().get_capacity(), sampler.get_refusals().flow_count);
+  }
+  for (const FloodStatus& status : sampler.get_table().get_floods()) {
+    if (status.priority_threshold == kHashSpaceSize) continue;
+    log_warning("epoch {}: about {:.0f} flows of the flood {} were refused", epoch,
+                status.refusals.flow_count, format_prefix_filter(status.flood.prefix));
   }
   try {
     hash_keys_ = environment_.load_hash_keys();

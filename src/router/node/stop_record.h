@@ -1,15 +1,19 @@
-// The file in which a stopping router tells its successor how much of an epoch's budget it used.
+// The file in which a stopping router tells its successor how much of an epoch's budget it used,
+// and which floods it had found.
 #pragma once
 
 #include <string>
+#include <vector>
 
 #include "common/base/time.h"
+#include "router/floods/flood.h"
 
 namespace flowstitch::router {
 
 struct StopRecord {
   Epoch epoch = 0;
   uint32_t record_count = 0;  // Exported for `epoch` by all processes so far.
+  std::vector<Flood> floods = {};
 
   uint32_t get_record_count(Epoch open_epoch) const {
     return open_epoch == epoch ? record_count : 0;

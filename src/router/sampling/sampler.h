@@ -66,6 +66,8 @@ class Sampler {
   // Both apply to the open epoch.
   void raise_clock_error(int64_t error_us) { splitter_.raise_clock_error(error_us); }
   void withhold_budget(uint32_t record_count) { table_.withhold_slots(record_count); }
+  // Treats the floods of an earlier process as such, for as long as they last.
+  void inherit_floods(std::span<const Flood> floods);
   // The open epoch must have no records.
   void set_hash_key(const HashKey& hash_key) {
     hasher_ = FlowHasher(hash_key);

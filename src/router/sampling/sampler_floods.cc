@@ -6,6 +6,11 @@ namespace flowstitch::router {
 void Sampler::start_flood_epoch() {
   flood_detector_.start_epoch(epoch_start_us_, table_.get_capacity());
   for (const FloodStatus& status : table_.get_floods()) flood_detector_.inherit_flood(status.flood);
+  inherit_floods({});
+}
+
+void Sampler::inherit_floods(std::span<const Flood> floods) {
+  for (const Flood& flood : floods) flood_detector_.inherit_flood(flood);
   for (const Flood& flood : flood_detector_.get_floods()) shedder_.add_flood(table_, flood);
 }
 

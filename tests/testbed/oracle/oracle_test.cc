@@ -143,6 +143,27 @@ TEST_F(OracleTest, AcceptsCorrectResults) {
   EXPECT_EQ(run_oracle().missing_byte_share, 0);
 }
 
+TEST_F(OracleTest, HoldsTheReportWithoutFloodsToTheFlowsOutsideItsPrefixes) {
+  ObservedReport others = get_report();
+  others.figures.min_coverage = 1;
+  const FloodPrefix ipv4_flows{.length = 0};
+  std::erase_if(flows_[1], [&](const FlowRow& row) { return ipv4_flows.matches_flow(row.key); });
+  records_[1] = flows_[1];
+  std::erase_if(observations_.saved_record_counts,
+                [](const auto& entry) { return entry.first.epoch_index == 1; });
+  for (ObservedReport::Claim& claim : get_report().claims) claim.coverage = 0;
+  get_report().gaps = {{kIngress, "overflow", 10'000}};
+  others.gaps = {{kIngress, "overflow", 0}};
+
+  others.flood_prefixes = {ipv4_flows};
+  observations_.epochs[1].report_without_floods = others;
+  EXPECT_EQ(join_violations(), "");
+  observations_.epochs[1].report_without_floods->flood_prefixes = {{.length = 1}};
+  expect_violation("without floods, a report claims coverage 1");
+  expect_violation("without floods, a report has min_coverage 1");
+  expect_violation("a report has 0 refusals");
+}
+
 Scenario make_rerouted_scenario() {
   Scenario scenario = make_scenario();
   scenario.link_changes = {{6 * kSecondUs, LinkChangeKind::kDown, 0, 1}};
