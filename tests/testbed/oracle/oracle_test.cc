@@ -160,6 +160,7 @@ TEST_F(OracleTest, HoldsTheReportWithoutFloodsToTheFlowsOutsideItsPrefixes) {
   EXPECT_EQ(join_violations(), "");
   observations_.epochs[1].report_without_floods->flood_prefixes = {{.length = 1}};
   expect_violation("without floods, a report claims coverage 1");
+  observations_.epochs[1].report_without_floods->claims = get_report().claims;
   expect_violation("without floods, a report has min_coverage 1");
   expect_violation("a report has 0 refusals");
 }
