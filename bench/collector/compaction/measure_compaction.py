@@ -131,7 +131,7 @@ class CompactedShard:
     def measure_late_records(self) -> None:
         config_path = self.collectors.get_config_path()
         with self.measure_step("a router's late upload, and a hunt that includes it"):
-            measure_command([LOADER, "upload-period", config_path, 1, self.middle_epoch, 1, 1])
+            measure_command([LOADER, "upload-period", config_path, 77, self.middle_epoch, 1, 1])
             self.run_hunt()
         with self.measure_step("  the next hunt"):
             self.run_hunt()

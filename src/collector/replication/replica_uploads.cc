@@ -40,6 +40,13 @@ std::vector<ObjectId> list_partial_fences(LocalStore& store, const ObjectId& id)
   return fence_ids;
 }
 
+// A run keeps the size of a batch, but not its checksum.
+bool has_other_content(LocalStore& store, const ObjectInfo& stored, const pb::Upload& upload) {
+  if (!is_stub(stored.id, stored.size)) return stored.checksum != upload.checksum();
+  return upload.size() != 0 &&
+         store.get_runs().find_batch_size(stored.id).value_or(upload.size()) != upload.size();
+}
+
 // The oldest unexpired epoch is kept only as the predecessor of the next one.
 bool is_unserved(Epoch epoch, Epoch first_unexpired_epoch) {
   return first_unexpired_epoch > kFirstTimedEpoch && epoch <= first_unexpired_epoch;
@@ -75,7 +82,7 @@ void Replica::answer_upload(int64_t now_us, NodeId source, const ObjectId& id,
     return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
   }
   const std::optional<ObjectRecord> stored = store_.read_verified_object(id);
-  if (stored && stored->info.checksum != upload.checksum() && is_router_object(id)) {
+  if (stored && is_router_object(id) && has_other_content(store_, stored->info, upload)) {
     log_error("refusing {}: it is stored with other content", format_object_id(id));
     return send_upload_reply(source, id, pb::UploadReply::REFUSED);
   }

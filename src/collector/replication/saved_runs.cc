@@ -4,6 +4,7 @@
 
 #include "collector/replication/run_contents.h"
 #include "collector/replication/sorted_ids.h"
+#include "collector/runs/run.h"
 #include "common/base/error.h"
 #include "common/base/log.h"
 
@@ -72,6 +73,19 @@ std::vector<ObjectId> SavedRuns::list_intact_batches(Epoch first, Epoch last) {
     }
   }
   return ids;
+}
+
+std::optional<uint64_t> SavedRuns::find_batch_size(const ObjectId& id) {
+  for (const RunName& name : list_runs(id.epoch, id.epoch)) {
+    try {
+      for (const RunBatch& batch : Run(open_file(name)).list_batches(id.epoch)) {
+        if (batch.get_id() == id) return batch.size;
+      }
+    } catch (const CorruptDataError&) {
+      continue;  // The read has recorded the damage.
+    }
+  }
+  return std::nullopt;
 }
 
 std::string SavedRuns::read_chunk(const RunName& name, uint64_t first_page, uint64_t end_page) {

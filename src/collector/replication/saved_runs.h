@@ -36,6 +36,8 @@ class SavedRuns {
   std::vector<ObjectId> list_batches(const RunName& name, Epoch first, Epoch last);
   // The same for all runs without known damage. Does not throw.
   std::vector<ObjectId> list_intact_batches(Epoch first, Epoch last);
+  // Of the batch before it was replaced. Empty unless a readable run lists it.
+  std::optional<uint64_t> find_batch_size(const ObjectId& id);
   // Reads up to kPagesPerChunk pages, and records those that are damaged.
   std::string read_chunk(const RunName& name, uint64_t first_page, uint64_t end_page);
   // Verifies the pages around `page_index`, and waits for their repair. Returns true if that page

@@ -1,3 +1,4 @@
+#include "common/protocol/object_ids.h"
 #include "tests/collector/compaction/compacting_shard.h"
 #include "tests/support/run_candidates.h"
 
@@ -129,6 +130,30 @@ TEST_F(CompactionTest, ALateBatchStaysBesideTheRunUntilASuccessorListsIt) {
   EXPECT_EQ(list_runs(0).size(), 1);
   EXPECT_NE(list_runs(0), first_runs);
   EXPECT_TRUE(has_all_records(0));
+}
+
+// A router repeats an upload whose acknowledgement it has missed.
+TEST_F(CompactionTest, AcknowledgesARepeatedUploadButNotAnotherBatchWithItsId) {
+  ASSERT_TRUE(compact_period());
+  const auto upload_batch = [&](const StoredObject& batch) {
+    pb::Upload upload;
+    upload.set_id(encode_object_id(batch.id));
+    upload.set_checksum(compute_checksum(batch.content.view()));
+    upload.set_size(batch.content.size());
+    upload.set_is_probe(true);
+    std::optional<pb::UploadReply::Status> status;
+    should_deliver = [&](const Message& message) {
+      if (message.channel != Channel::kUpload) return true;
+      status = parse_proto<pb::UploadReply>(message.header.view()).status();
+      return false;
+    };
+    processes[0]->replica->handle_message(get_time_us(), {Role::kRouter, 0},
+                                          make_message(Channel::kUpload, upload));
+    run_for(kSecondUs);
+    return status;
+  };
+  EXPECT_EQ(upload_batch(make_flow_batch(kPeriodStart, 0)), pb::UploadReply::DURABLE);
+  EXPECT_EQ(upload_batch(make_flow_batch(kPeriodStart, 0, 20)), pb::UploadReply::REFUSED);
 }
 
 TEST_F(CompactionTest, ReplacesWhatTwoDifferentRunsHaveInCommon) {
