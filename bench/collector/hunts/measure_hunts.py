@@ -76,8 +76,9 @@ def print_costs(history: HuntHistory) -> None:
     sizes: Counter[str] = Counter()
     for path in history.collectors.get_data_directory(0).rglob("*.*"):
         sizes[path.name if path.suffix == ".rollup" else path.suffix] += path.stat().st_size
-    for title, costs, scale in (("bytes", sizes, 1), ("CPU us", history.cpu_seconds, 1e6)):
-        shares = (f"{name} {cost * scale / history.flow_count:.2f}" for name, cost in costs.items())
+    cpu_us = {name: round(seconds * 1e6) for name, seconds in history.cpu_seconds.items()}
+    for title, costs in (("bytes", sizes), ("CPU us", cpu_us)):
+        shares = (f"{name} {cost / history.flow_count:.2f}" for name, cost in costs.items())
         print(f"{title} per flow:", ", ".join(share for share in shares if share[-4:] != "0.00"))
 
 

@@ -267,20 +267,20 @@ void BlockDecoder::append_rows(std::span<const uint32_t> rows, std::vector<RunRo
   const bool has_details = get_order() == RunOrder::kByServer;
   if (has_details) decode_groups(kRecordDetails);
   for (const uint32_t row : rows) {
-    RunRow& result =
-        output.emplace_back(RunRow{.conversation = get_conversation(row),
-                                   .counters = {columns.packets[row], columns.bytes[row],
-                                                static_cast<int64_t>(columns.first_us[row]),
-                                                static_cast<int64_t>(columns.last_us[row])},
-                                   .version = columns.versions[row],
-                                   .ttl = has_details ? columns.ttls[row] : 0,
-                                   .batch_ordinal = has_details ? columns.batch_ordinals[row] : 0,
-                                   .context = columns.contexts[row],
-                                   .epoch_offset = columns.epoch_offsets[row],
-                                   .tcp_flags = columns.tcp_flags[row],
-                                   .status = columns.statuses[row],
-                                   .is_reply = (columns.types[row] & kReplyBit) != 0,
-                                   .is_secondary = (columns.types[row] & kSecondaryBit) != 0});
+    RunRow& result = output.emplace_back();
+    result.conversation = get_conversation(row);
+    result.counters = {columns.packets[row], columns.bytes[row],
+                       static_cast<int64_t>(columns.first_us[row]),
+                       static_cast<int64_t>(columns.last_us[row])};
+    result.version = columns.versions[row];
+    result.ttl = has_details ? columns.ttls[row] : 0;
+    result.batch_ordinal = has_details ? columns.batch_ordinals[row] : 0;
+    result.context = columns.contexts[row];
+    result.epoch_offset = columns.epoch_offsets[row];
+    result.tcp_flags = columns.tcp_flags[row];
+    result.status = columns.statuses[row];
+    result.is_reply = (columns.types[row] & kReplyBit) != 0;
+    result.is_secondary = (columns.types[row] & kSecondaryBit) != 0;
     const bool has_parts = has_details && columns.part_offsets[row] < columns.part_offsets[row + 1];
     if (!has_parts && columns.merge_indexes[row] == 0) continue;
     result.details =

@@ -15,6 +15,7 @@ namespace {
 constexpr size_t kPartitionRowCount = 1 << 16;
 constexpr size_t kSamplesPerPartition = 32;
 constexpr size_t kMaxEpochPartitionCount = 1 << 13;
+constexpr size_t kOutputPrefetchDistance = 8;
 constexpr uint16_t kNoPartition = UINT16_MAX;
 
 // A row's state is these bits plus its RecordStatus.
@@ -118,6 +119,12 @@ class SourceBatch {
       }
       if (count > 0) reader_.read_records({rows.data(), count}, records.data());
       for (size_t index = 0; index < count; ++index) {
+        if (index + kOutputPrefetchDistance < count) {
+          const RunRow* later =
+              outputs[partitions_[rows[index + kOutputPrefetchDistance]] - first_partition];
+          for (const size_t offset : {0, 64, 128})
+            __builtin_prefetch(reinterpret_cast<const char*>(later) + offset, 1);
+        }
         const FlowRecord& record = records[index];
         convert_record(record, rows[index], order,
                        *outputs[partitions_[rows[index]] - first_partition]++);

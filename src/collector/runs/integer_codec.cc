@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "collector/index/varint.h"
+#include "collector/runs/instruction_sets.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -24,8 +25,8 @@ constexpr uint32_t kMinState = 1 << 16;
 constexpr uint32_t kMinFrequentCount = 4;
 
 unsigned find_magnitude_bin(uint64_t distance) {
-  const unsigned width = std::bit_width(distance | kExactBinCount);
-  const unsigned bin = kExactBinCount + 2 * (width - 5) + (distance >> (width - 2) & 1);
+  const unsigned offset_width = std::bit_width(distance | kExactBinCount) - 2;
+  const unsigned bin = kExactBinCount - 8 + 2 * offset_width + (distance >> offset_width);
   return distance < kExactBinCount ? distance : bin;
 }
 
@@ -123,12 +124,13 @@ void write_bins(std::span<const uint8_t> bins, const EncoderBins& table, std::sp
   char* next = end;
   const auto encode_bin = [&](uint8_t index, uint32_t& state) {
     const EncoderBin& bin = table[index];
-    const bool is_full = state >> (32 - kWeightWidth) >= bin.weight;
+    const unsigned is_full = state >> (32 - kWeightWidth) >= bin.weight;
     const auto word = static_cast<uint16_t>(state);
     std::memcpy(next - sizeof word, &word, sizeof word);
     next -= sizeof word * is_full;
     state >>= 16 * is_full;
-    const auto quotient = static_cast<uint32_t>(__uint128_t{state} * bin.reciprocal >> 48);
+    const auto quotient =
+        static_cast<uint32_t>(__uint128_t{uint64_t{state} << 16} * bin.reciprocal >> 64);
     state += quotient * (kTotalWeight - bin.weight) + bin.start;
   };
   uint32_t even_state = kMinState;
@@ -145,8 +147,9 @@ void write_bins(std::span<const uint8_t> bins, const EncoderBins& table, std::sp
   output.append(next, end);
 }
 
-void write_binned_values(std::span<const uint64_t> values, uint64_t least, Binning binning,
-                         std::string& output) {
+// The lowest `shift` bits of all `values` are equal.
+void write_binned_values(std::span<const uint64_t> values, uint64_t least, int shift,
+                         Binning binning, std::string& output) {
   thread_local std::vector<uint64_t> distance_buffer;
   thread_local std::vector<uint8_t> bin_buffer;
   thread_local std::vector<char> byte_buffer;
@@ -159,13 +162,13 @@ void write_binned_values(std::span<const uint64_t> values, uint64_t least, Binni
   uint64_t* const distances = distance_buffer.data();
   uint8_t* const bins = bin_buffer.data();
   uint64_t used_bits = 0;
-  for (const uint64_t value : values) used_bits |= value - least;
-  const int shift = std::countr_zero(used_bits);
   for (size_t index = 0; index < count; ++index) {
-    distances[index] = (values[index] - least) >> shift;
-    bins[index] = find_magnitude_bin(distances[index]);
+    const uint64_t distance = (values[index] - least) >> shift;
+    used_bits |= distance;
+    distances[index] = distance;
+    bins[index] = find_magnitude_bin(distance);
   }
-  const bool has_offsets = used_bits >> shift >= kExactBinCount;
+  const bool has_offsets = used_bits >= kExactBinCount;
   std::vector<uint64_t> frequent;
   if (binning == Binning::kFrequentValues && has_offsets)
     frequent = assign_frequent_bins({distances, count}, bins);
@@ -228,9 +231,9 @@ void read_binned_values(ByteCursor& cursor, uint64_t least, std::span<uint64_t> 
     const DecoderBin& bin = table.bins[table.bin_indexes[slot]];
     state = bin.weight * (state >> kWeightWidth) + slot - bin.start;
     // Arithmetic instead of a branch, which would be unpredictable.
-    const uint32_t is_low = state < kMinState;
-    state = state << (16 * is_low) | (load_value<uint16_t>(words) & -is_low);
-    words += size_t{2} * is_low;
+    const auto width = static_cast<uint32_t>((uint64_t{state} - kMinState) >> 59 & 16);
+    state = state << width | (load_value<uint32_t>(words) & ((1U << width) - 1));
+    words += width / 8;
     return bin;
   };
   const auto decode_values = [&](auto get_value) {
@@ -266,17 +269,20 @@ BitReader::BitReader(ByteCursor& cursor)
 void encode_integers(std::span<const uint64_t> values, Binning binning, std::string& output) {
   if (values.empty()) return output.push_back(0);
   uint64_t least = UINT64_MAX;
-  uint64_t greatest = 0;
-  for (const uint64_t value : values) {
+  uint64_t varying_bits = 0;
+  for (const uint64_t first = values[0]; const uint64_t value : values) {
     least = std::min(least, value);
-    greatest = std::max(greatest, value);
+    varying_bits |= value ^ first;
   }
   using enum SequenceType;
   const SequenceType type =
-      least == greatest ? kConstant : (values.size() < kMinBinnedCount ? kVarints : kBins);
+      varying_bits == 0 ? kConstant : (values.size() < kMinBinnedCount ? kVarints : kBins);
   append_varint(values.size() << 2 | static_cast<uint64_t>(type), output);
   append_varint(least, output);
-  if (type == kBins) write_binned_values(values, least, binning, output);
+  if (type == kBins)
+    run_with_best_instructions([&] {
+      write_binned_values(values, least, std::countr_zero(varying_bits), binning, output);
+    });
   if (type != kVarints) return;
   for (const uint64_t value : values) append_varint(value - least, output);
 }
@@ -297,7 +303,7 @@ size_t decode_integers(ByteCursor& cursor, std::span<uint64_t> output) {
       for (uint64_t& value : output) value = least + read_varint(cursor);
       return count;
     case SequenceType::kBins:
-      read_binned_values(cursor, least, output);
+      run_with_best_instructions([&] { read_binned_values(cursor, least, output); });
       return count;
   }
   throw CorruptDataError("a sequence of integers has the unknown type {}", header & 3);
