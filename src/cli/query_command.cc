@@ -5,6 +5,7 @@
 #include "cli/client_options.h"
 #include "cli/follow_options.h"
 #include "client/api/query_client.h"
+#include "client/console/progress_line.h"
 #include "client/console/query_text.h"
 #include "client/follow/query_follower.h"
 #include "collector/query/request/query_parser.h"
@@ -60,8 +61,12 @@ void run_query(QueryOptions& options) {
     return client::follow_query(make_api_client(options.client), request, options.follow);
   }
   options.time_range.apply_to(request);
-  const std::string summary =
-      client::stream_query(make_api_client(options.client), request, write_standard_output);
+  client::ProgressLine progress(!options.is_quiet);
+  request.handle_progress = std::bind_front(&client::ProgressLine::show_progress, &progress);
+  const std::string summary = client::stream_query(
+      make_api_client(options.client), request,
+      std::bind_front(&client::ProgressLine::write_output, &progress, write_standard_output));
+  progress.clear_line();
   fflush(stdout);
   fputs(client::format_query_notes(summary, options.is_quiet).c_str(), stderr);
 }
@@ -91,7 +96,7 @@ void add_query_command(CLI::App& app) {
   add_follow_options(command, options->follow);
   command.get_option("--follow")->excludes("--records");
   command.get_option("--state-directory")->needs("--follow");
-  command.add_flag("-q,--quiet", options->is_quiet, "Do not print the coverage of the period");
+  command.add_flag("-q,--quiet", options->is_quiet, "Print neither progress nor the coverage");
   add_client_options(command, options->client);
   command.callback([options] { run_query(*options); });
 }

@@ -14,7 +14,7 @@ from stored_history import evict_cached_pages, read_disk_bytes, wait_until_idle
 # No expected answer is known for these.
 UNCHECKED_QUERIES = {
     "recurring": "--filter bytes<2k --group-by src_addr,dst_addr,dst_port --distinct epoch "
-    "--min-distinct 50 --limit 1000000000",
+    "--min-distinct 50",
     "top_series": "--interval 1m --group-by dst_addr --top 10",
     "top_sources": "--group-by src_addr --top 10",
     "full_scan": "--filter packets>0 --group-by dst_port --top 10",

@@ -17,18 +17,9 @@ constexpr size_t kMaxPartitionCount = 256;
 // The scan for bounds also computes groups until they exceed this size, which wastes little time.
 // The shards divide it, because each of them wastes that time.
 constexpr size_t kSmallTableBytes = size_t{16} << 20;
-constexpr size_t kCandidateBucketsPerGroup = 4;
+constexpr size_t kCandidateBucketsPerGroup = kBucketCount / Aggregator::kMaxBoundedGroupCount;
 
 struct TableOverflow : std::exception {};
-
-// Whether the bounds of buckets can save work for the first groups of `order`.
-bool can_use_bounds(const Grouping& grouping, const RowOrder& order) {
-  const auto has_many_values = [](const KeyField& key) { return is_address_field(key.field); };
-  const bool is_costly = grouping.keys.size() > 1 || grouping.distinct ||
-                         std::ranges::any_of(grouping.keys, has_many_values);
-  return is_costly && !grouping.keys.empty() && !order.is_ascending &&
-         BucketBounds::is_supported(order.field);
-}
 
 // The threads for the steps that follow a scan. Starting them takes longer than one thread needs
 // for the totals, or for one group per epoch or router.
@@ -44,6 +35,13 @@ Aggregator::GroupHandler make_row_adder(TopRows& top_rows) {
 }
 
 }  // namespace
+
+bool Aggregator::can_use_bounds(const Grouping& grouping, const RowOrder& order, uint64_t limit) {
+  const bool is_costly = grouping.keys.size() > 1 || grouping.distinct ||
+                         std::ranges::any_of(grouping.keys, is_address_field, &KeyField::field);
+  return limit < kMaxBoundedGroupCount && is_costly && !grouping.keys.empty() &&
+         !order.is_ascending && BucketBounds::is_supported(order.field);
+}
 
 Aggregator::Aggregator(const ClusterScanner& scanner, uint64_t hash_seed)
     : scanner_(scanner),
@@ -215,6 +213,48 @@ std::optional<uint64_t> Aggregator::aggregate_buckets(const BucketSet& buckets,
   return revision;
 }
 
+bool Aggregator::try_aggregate_partitions(AddressPartitioner& partitioner,
+                                          const TableHandler& handle_table) const {
+  // Each partition waits for the limiter itself.
+  if (admission_) admission_.unlock();
+  for (bool has_passed_table = false; !partitioner.is_finished();) {
+    const ClusterScanner scanner = partitioner.take_partition();
+    size_t group_bytes = 0;
+    try {
+      Aggregator(scanner, layout_.get_hash_seed())
+          .aggregate_buckets(BucketSet(), [&](const GroupTable& table) {
+            has_passed_table = true;
+            group_bytes += table.get_allocated_bytes();
+            handle_table(table);
+          });
+    } catch (const InputError&) {
+      if (has_passed_table) throw;
+      return false;
+    }
+    partitioner.adapt_size(group_bytes);
+  }
+  return true;
+}
+
+void Aggregator::aggregate_all(const TableHandler& handle_table) const {
+  if (!rollup_ && AddressPartitioner::is_applicable(scanner_.get_query())) {
+    if (try_aggregate(BucketSet(), scanner_.get_limits().get_small_group_bytes(), handle_table))
+      return;
+    std::optional<AddressPartitioner> partitioner =
+        AddressPartitioner::create_partitioner(scanner_);
+    if (partitioner && try_aggregate_partitions(*partitioner, handle_table)) return;
+  }
+  aggregate_buckets(BucketSet(), handle_table);
+}
+
+bool Aggregator::try_stream_few_groups(const GroupHandler& handle_group) const {
+  const auto pass_groups = [&](const GroupTable& table) {
+    visit_groups(table, nullptr, handle_group);
+  };
+  return try_aggregate(BucketSet(), scanner_.get_limits().get_small_group_bytes(), pass_groups)
+      .has_value();
+}
+
 uint64_t Aggregator::visit_groups(const GroupTable& table, const TopRows* top_rows,
                                   const GroupHandler& handle_group) const {
   std::atomic<uint64_t> group_count = 0;
@@ -231,9 +271,8 @@ uint64_t Aggregator::visit_groups(const GroupTable& table, const TopRows* top_ro
 uint64_t Aggregator::stream_groups(const GroupHandler& handle_group,
                                    const TopRows* top_rows) const {
   uint64_t group_count = 0;
-  aggregate_buckets(BucketSet(), [&](const GroupTable& table) {
-    group_count += visit_groups(table, top_rows, handle_group);
-  });
+  aggregate_all(
+      [&](const GroupTable& table) { group_count += visit_groups(table, top_rows, handle_group); });
   const Grouping& grouping = layout_.get_grouping();
   if (group_count > 0 || !grouping.keys.empty() || grouping.min_distinct_count > 0)
     return group_count;
@@ -245,35 +284,36 @@ uint64_t Aggregator::add_all_groups(TopRows& top_rows) const {
   return stream_groups(make_row_adder(top_rows), &top_rows);
 }
 
-std::optional<std::vector<ResultRow>> Aggregator::find_top_groups_by_bounds(const RowOrder& order,
-                                                                            uint64_t limit) const {
-  TopRows top_rows(order, limit);
+bool Aggregator::stream_top_candidates(Field counter, uint64_t group_count,
+                                       const GroupHandler& handle_group,
+                                       const std::function<uint64_t()>& get_min_rank,
+                                       const TopRows* top_rows) const {
   const auto add_groups = [&](const GroupTable& table) {
-    visit_groups(table, &top_rows, make_row_adder(top_rows));
+    visit_groups(table, top_rows, handle_group);
   };
-  const ScanSummary summary = compute_bounds(order.field, add_groups);
-  if (summary.has_all_groups) return top_rows.take_rows();
+  const ScanSummary summary = compute_bounds(counter, add_groups);
+  if (summary.has_all_groups) return true;
 
   const auto try_add_buckets = [&](uint64_t min_bound, uint64_t max_bound) {
     const BucketSet buckets = summary.bounds->find_buckets(min_bound, max_bound);
     return aggregate_buckets(buckets, add_groups).value_or(summary.revision) == summary.revision;
   };
   // The largest buckets set a minimum for the result. Usually no other bucket reaches it.
-  const uint64_t cutoff = summary.bounds->find_cutoff(kCandidateBucketsPerGroup * limit);
-  if (!try_add_buckets(cutoff + 1, UINT64_MAX) ||
-      !try_add_buckets(std::max<uint64_t>(top_rows.get_min_rank(), 1), cutoff)) {
-    return std::nullopt;
-  }
-  return top_rows.take_rows();
+  const uint64_t cutoff = summary.bounds->find_cutoff(kCandidateBucketsPerGroup * group_count);
+  return try_add_buckets(cutoff + 1, UINT64_MAX) &&
+         try_add_buckets(std::max<uint64_t>(get_min_rank(), 1), cutoff);
 }
 
 std::vector<ResultRow> Aggregator::find_top_groups(const RowOrder& order, uint64_t limit) {
-  if (limit < kBucketCount / kCandidateBucketsPerGroup &&
-      can_use_bounds(layout_.get_grouping(), order)) {
+  if (can_use_bounds(layout_.get_grouping(), order, limit)) {
     if (rollup_ && rollup_->has_saved_buckets())
       shard_request_.parameters.emplace(kSavedBucketsParameter, "true");
     try {
-      if (auto groups = find_top_groups_by_bounds(order, limit)) return std::move(*groups);
+      TopRows candidates(order, limit);
+      if (stream_top_candidates(
+              order.field, limit, make_row_adder(candidates),
+              [&] { return candidates.get_min_rank(); }, &candidates))
+        return candidates.take_rows();
     } catch (const InputError&) {
       // Release 0.4.0 refuses the parameter, and chosen addresses can overfill one saved bucket.
       if (!shard_request_.get_flag(kSavedBucketsParameter)) throw;

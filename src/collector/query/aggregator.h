@@ -3,6 +3,7 @@
 #include <functional>
 #include <mutex>
 
+#include "collector/query/address_partitions.h"
 #include "collector/query/cluster_scanner.h"
 #include "collector/query/groups/group_frames.h"
 #include "collector/query/groups/rollup_reader.h"
@@ -22,6 +23,12 @@ class Aggregator {
   // The version of the frames for distinct values, which a request to a shard states.
   static constexpr int64_t kDistinctFormatVersion = 2;
 
+  // The bounds of buckets help to find fewer first groups than this.
+  static constexpr uint64_t kMaxBoundedGroupCount = kBucketCount / 4;
+
+  // Whether the bounds of buckets can save work for the first `limit` groups of `order`.
+  static bool can_use_bounds(const Grouping& grouping, const RowOrder& order, uint64_t limit);
+
   // All shards must use one `hash_seed`.
   explicit Aggregator(const ClusterScanner& scanner,
                       uint64_t hash_seed = generate_hash_seed() & INT64_MAX);
@@ -30,6 +37,15 @@ class Aggregator {
   // Passes the groups to `handle_group` on several threads, and returns their count. With
   // `top_rows`, it may omit the groups that those would not keep.
   uint64_t stream_groups(const GroupHandler& handle_group, const TopRows* top_rows = nullptr) const;
+
+  // Passes all groups on if they are few, and otherwise none. Returns whether it has.
+  bool try_stream_few_groups(const GroupHandler& handle_group) const;
+
+  // Passes on at least the groups whose `counter` reaches `get_min_rank()`, starting with about
+  // `group_count` large ones. Returns false if the rows changed between the scans.
+  bool stream_top_candidates(Field counter, uint64_t group_count, const GroupHandler& handle_group,
+                             const std::function<uint64_t()>& get_min_rank,
+                             const TopRows* top_rows = nullptr) const;
 
   // Computes every group for `top_rows`, and returns their count.
   uint64_t add_all_groups(TopRows& top_rows) const;
@@ -48,9 +64,11 @@ class Aggregator {
                                             const TableHandler& handle_table) const;
 
  private:
-  // Returns nothing if the rows changed between the scans.
-  std::optional<std::vector<ResultRow>> find_top_groups_by_bounds(const RowOrder& order,
-                                                                  uint64_t limit) const;
+  // Like aggregate_buckets for all groups, but in ranges of addresses if runs make that cheaper.
+  void aggregate_all(const TableHandler& handle_table) const;
+  // Returns false if a shard refuses the first partition.
+  bool try_aggregate_partitions(AddressPartitioner& partitioner,
+                                const TableHandler& handle_table) const;
   // Fills `table` from all shards. `select_rows` receives each selection of local rows, and returns
   // those to add. `add_rollup` adds a file of rollup_. An overflow ends the scan with an exception
   // if `stops_at_overflow`.

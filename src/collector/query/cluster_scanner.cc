@@ -1,6 +1,7 @@
 #include "collector/query/cluster_scanner.h"
 
 #include <algorithm>
+#include <cmath>
 #include <exception>
 #include <mutex>
 
@@ -13,8 +14,12 @@ ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_se
                                std::vector<uint16_t> remote_shards)
     : context_(context),
       limits_(std::move(limits)),
-      local_scanner_{context.store, merge_service, limits_.threads, limits_.get_open_epoch_bytes(),
-                     /*is_handler_repeatable=*/query.kind == ResultKind::kRows && !query.order},
+      local_scanner_{context.store,
+                     merge_service,
+                     limits_.threads,
+                     limits_.get_open_epoch_bytes(),
+                     /*is_handler_repeatable=*/query.kind == ResultKind::kRows && !query.order,
+                     limits_.progress_registry->add_request(request.request_id)},
       shard_request_(std::move(request)),
       query_(std::move(query)),
       remote_shards_(std::move(remote_shards)),
@@ -22,8 +27,24 @@ ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_se
       snapshot_(context.pin_period(query_.source.range)) {
   shard_request_.path += kShardPathSuffix;
   shard_request_.is_resumable = true;
+  shard_request_.request_id.clear();
   set_epoch_range(shard_request_, query_.source.range);
+  shard_request_.handle_progress = [progress = local_scanner_.progress](const RequestProgress&) {
+    progress->add_step();
+  };
 }
+
+ClusterScanner::ClusterScanner(const ClusterScanner& whole, ApiRequest shard_request, Query query,
+                               double begin, double end)
+    : context_(whole.context_),
+      limits_(whole.limits_),
+      local_scanner_(whole.local_scanner_),
+      shard_request_(std::move(shard_request)),
+      query_(std::move(query)),
+      remote_shards_(whole.remote_shards_),
+      snapshot_(whole.snapshot_),
+      progress_scope_(std::lerp(whole.progress_scope_.first, whole.progress_scope_.second, begin),
+                      std::lerp(whole.progress_scope_.first, whole.progress_scope_.second, end)) {}
 
 uint64_t ClusterScanner::scan_shards(ApiRequest request, const SelectionHandler& handle_local_rows,
                                      const DecoderFactory& make_decoder,
@@ -53,6 +74,7 @@ uint64_t ClusterScanner::run_on_shards(ApiRequest request,
                                        const RollupSource& local_rollups,
                                        const ShardCaller& call_shard) const {
   const SnapshotScope scope(snapshot_);
+  local_scanner_.progress->set_scope(progress_scope_.first, progress_scope_.second);
   std::stop_source stop_source;
   const std::stop_callback forward_cancellation(get_cancellation(),
                                                 [&] { stop_source.request_stop(); });

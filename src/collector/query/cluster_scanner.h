@@ -23,6 +23,10 @@ class ClusterScanner {
   // Throws UnavailableError.
   ClusterScanner(const ApiContext& context, MergeService& merge_service, QueryLimits limits,
                  ApiRequest request, Query query, std::vector<uint16_t> remote_shards);
+  // A part of the query of `whole`, whose admission and snapshot it shares. `shard_request` is
+  // derived from that of `whole`. The part covers the shares of its work from `begin` to `end`.
+  ClusterScanner(const ClusterScanner& whole, ApiRequest shard_request, Query query, double begin,
+                 double end);
 
   const ApiContext& get_context() const { return context_; }
   const Deployment& get_deployment() const { return context_.deployment; }
@@ -59,6 +63,7 @@ class ClusterScanner {
   const std::vector<uint16_t> remote_shards_;
   const std::unique_lock<ConcurrencyLimiter> admission_;
   const std::shared_ptr<PinnedSnapshot> snapshot_;
+  const std::pair<double, double> progress_scope_ = {0, 1};
 };
 
 }  // namespace flowstitch::collector

@@ -4,18 +4,23 @@
 
 #include "collector/history/earlier_history.h"
 #include "collector/history/unlisted_traffic.h"
+#include "collector/index/index_file.h"
 #include "common/flow/translation.h"
 
 namespace flowstitch::collector {
 namespace {
 
-constexpr size_t kMaxCachedHistoryCount = 16;
+constexpr size_t kMaxRememberedThreadCount = 8;
 
 }  // namespace
 
 std::shared_ptr<IngressResolver::EpochRoutes> IngressResolver::get_routes(Epoch epoch) {
   {
     const std::lock_guard lock(mutex_);
+    const std::thread::id thread = std::this_thread::get_id();
+    std::erase_if(thread_hours_, [&](const auto& entry) { return entry.first == thread; });
+    thread_hours_.emplace_back(thread, get_hour_begin(epoch));
+    if (thread_hours_.size() > kMaxRememberedThreadCount) thread_hours_.pop_front();
     if (routes_.contains(epoch)) return routes_.at(epoch);
   }
   const auto snapshot = std::make_shared<EpochSnapshot>(EpochSnapshot{
@@ -25,12 +30,12 @@ std::shared_ptr<IngressResolver::EpochRoutes> IngressResolver::get_routes(Epoch 
   routes->history =
       context_.history_builder.build_history(*add_earlier_history(context_.store, snapshot));
   const std::lock_guard lock(mutex_);
-  if (routes_.emplace(epoch, routes).second) cached_epochs_.push_back(epoch);
-  routes = routes_.at(epoch);
-  if (cached_epochs_.size() > kMaxCachedHistoryCount) {
-    routes_.erase(cached_epochs_.front());
-    cached_epochs_.pop_front();
-  }
+  routes = routes_.emplace(epoch, routes).first->second;
+  std::erase_if(routes_, [&](const auto& entry) {
+    return std::ranges::none_of(thread_hours_, [&](const auto& thread) {
+      return thread.second == get_hour_begin(entry.first);
+    });
+  });
   return routes;
 }
 

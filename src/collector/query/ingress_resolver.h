@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <thread>
 #include <vector>
 
 #include "collector/api/api_context.h"
@@ -39,8 +40,9 @@ class IngressResolver {
   const ApiContext& context_;
   const std::vector<Epoch> confirmed_epochs_;
   std::mutex mutex_;
+  // The rows of a run interleave its epochs, so the cache keeps the hour that each thread reads.
   std::map<Epoch, std::shared_ptr<EpochRoutes>> routes_;
-  std::deque<Epoch> cached_epochs_;  // In the order of their insertion.
+  std::deque<std::pair<std::thread::id, Epoch>> thread_hours_;  // The latest call comes last.
 };
 
 }  // namespace flowstitch::collector

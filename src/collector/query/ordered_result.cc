@@ -5,6 +5,7 @@
 #include "collector/query/aggregator.h"
 #include "collector/query/groups/time_series.h"
 #include "collector/query/row_search.h"
+#include "collector/query/top_series.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -12,8 +13,7 @@ namespace {
 std::vector<ResultRow> compute_time_series(const ClusterScanner& scanner) {
   const Query& query = scanner.get_query();
   TimeSeries series(*query.order, query.limit);
-  Aggregator(scanner).stream_groups(
-      [&](const ResultRow& group, size_t /*thread_index*/) { series.add_group(group); });
+  add_series_groups(scanner, series);
   return series.take_rows(query.grouping, query.source.range, scanner.get_deployment().timing);
 }
 

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <set>
 
+#include "collector/query/scan/scan_progress.h"
 #include "common/api/route.h"
 #include "common/base/concurrency_limiter.h"
 #include "common/base/parallel.h"
@@ -32,9 +33,10 @@ struct QueryLimits {
   ThreadOptions threads;                          // For the scan of the local shard.
   size_t group_memory_bytes = size_t{512} << 20;  // For a holder of aggregation_limiter.
   int max_query_count = 64;
-  // Copies of the limits share both.
+  // Copies of the limits share these.
   std::shared_ptr<QueryLimiter> aggregation_limiter = std::make_shared<QueryLimiter>(2);
   std::shared_ptr<QueryLimiter> query_limiter = std::make_shared<QueryLimiter>(max_query_count);
+  std::shared_ptr<ProgressRegistry> progress_registry = std::make_shared<ProgressRegistry>();
 
   // For the groups of an aggregation that does not hold aggregation_limiter.
   size_t get_small_group_bytes() const { return group_memory_bytes / 32; }

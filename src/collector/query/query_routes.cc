@@ -8,6 +8,7 @@
 
 #include "collector/api/flood_json.h"
 #include "collector/api/shard_retention.h"
+#include "collector/query/address_partitions.h"
 #include "collector/query/aggregator.h"
 #include "collector/query/epoch_route.h"
 #include "collector/query/flood_statement.h"
@@ -169,6 +170,7 @@ struct QueryEndpoint {
 
   ApiResponse handle_shard_query(const ApiRequest& request) const {
     Query query = parse_query(request, kind, context.deployment, context.get_time_us());
+    apply_address_partition(request, query);
     query.format = ResultFormat::kBinary;
     query.has_summary = query.has_row_count;
     const auto scanner = std::make_shared<const ClusterScanner>(
@@ -232,9 +234,11 @@ void add_endpoint_routes(const QueryEndpoint& endpoint, const std::string& path,
 ApiRoutes make_query_routes(const ApiContext& context, const CoverageProvider& coverage,
                             MergeService& merge_service, const QueryLimits& limits) {
   // With one limiter for both, two collectors that wait for each other's shard would deadlock.
-  const QueryLimits shard_limits{limits.threads, limits.group_memory_bytes, limits.max_query_count};
+  QueryLimits shard_limits{limits.threads, limits.group_memory_bytes, limits.max_query_count};
+  shard_limits.progress_registry = limits.progress_registry;
   ApiRoutes routes = make_hunt_routes(context, merge_service, limits, shard_limits);
   routes.push_back(make_epoch_route(context, merge_service));
+  routes.push_back(make_progress_route(limits.progress_registry));
   add_endpoint_routes({context, coverage, merge_service, limits, shard_limits, RowKind::kFlows},
                       "/v1/flows", "Search merged flows: one row per flow and epoch", routes);
   add_endpoint_routes({context, coverage, merge_service, limits, shard_limits, RowKind::kRecords},

@@ -1,5 +1,6 @@
 #include "collector/query/shard_response.h"
 
+#include "collector/query/address_partitions.h"
 #include "collector/query/aggregator.h"
 #include "collector/query/ingress_shares.h"
 #include "collector/query/request/request_body.h"
@@ -80,6 +81,7 @@ std::vector<ApiParameter> get_shard_parameters() {
   return {{"hash_seed", "Seed of the group hash", "integer"},
           {"distinct_format", "Version of the frames for distinct values", "integer"},
           {"bounds", "Return the bounds of the buckets, and the groups if they are few", "boolean"},
+          {kPartitionParameter, "Return only the groups of one range of addresses"},
           {kSavedBucketsParameter, "Use the buckets of the saved bounds", "boolean"},
           {kBucketSetSizeParameter, "Size of the bucket set at the end of the body", "integer"}};
 }

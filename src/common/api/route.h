@@ -35,6 +35,17 @@ class InterruptedResponseError : public UnavailableError {
 // How often a caller sends a request whose response is interrupted.
 inline constexpr int kMaxResponseAttemptCount = 4;
 
+// A client names a request in this header, and polls kProgressPath with the name.
+inline constexpr const char* kRequestIdHeader = "Flowstitch-Request-Id";
+inline constexpr const char* kRequestIdParameter = "request_id";
+inline constexpr const char* kProgressPath = "/v1/progress";
+
+struct RequestProgress {
+  uint64_t step_count = 0;  // Rises while the request advances.
+  uint64_t pass = 0;        // Some queries scan their period several times.
+  double share = 0;         // The completed part of that pass.
+};
+
 // The getters throw InputError for a malformed, out-of-range or repeated value.
 struct ApiRequest {
   std::string method = "GET";
@@ -47,6 +58,9 @@ struct ApiRequest {
   std::stop_token cancellation;
   // Server only, while the handler runs. See HttpExchange::confirm_connection.
   std::function<bool()> confirm_connection = [] { return true; };
+  std::string request_id;  // Server only.
+  // Client only. Called on another thread, about once a second while a query advances.
+  std::function<void(const RequestProgress&)> handle_progress = [](const RequestProgress&) {};
 
   std::optional<std::string> get_text(const std::string& name) const;
   std::optional<int64_t> get_integer(const std::string& name, int64_t min, int64_t max) const;

@@ -65,6 +65,7 @@ ApiRequest read_request(const ApiRoute& route, HttpExchange& exchange) {
       .method = route.method, .path = route.path, .cancellation = exchange.get_cancellation()};
   if (route.is_public) return request;
   request.confirm_connection = std::bind_front(&HttpExchange::confirm_connection, &exchange);
+  request.request_id = exchange.get_header(kRequestIdHeader);
   if (route.method != "GET") request.body = exchange.read_body();
   for (auto& [name, value] : parse_target_parameters(exchange.get_target())) {
     if (std::ranges::count(route.parameters, name, &ApiParameter::name) == 0) {

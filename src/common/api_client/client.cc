@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <atomic>
+#include <nlohmann/json.hpp>
 #include <optional>
+#include <random>
 #include <thread>
 #include <utility>
 
@@ -19,7 +21,9 @@ namespace {
 // networks.
 constexpr int64_t kShortProbeTimeoutUs = 600 * kMillisecondUs;
 constexpr int64_t kLongProbeTimeoutUs = 5 * kSecondUs;
-constexpr int64_t kReadTimeoutUs = 600 * kSecondUs;  // An aggregation is silent until it ends.
+// An aggregation is silent until it ends, so ProbeOptions::stall_timeout_us is the usual limit.
+constexpr int64_t kReadTimeoutUs = 7 * 86'400 * kSecondUs;
+constexpr int64_t kProgressIntervalUs = kSecondUs;
 // Plus the duration of a handshake, this is the timeout during the first attempt of a GET. A false
 // alarm then only repeats a request that has just begun. See journal/quorum-snapshots.md.
 constexpr int64_t kFirstAttemptMarginUs = 250 * kMillisecondUs;
@@ -33,18 +37,56 @@ class ServerFailureError : public Error {
 };
 
 // What the thread that probes a collector knows of the request.
-struct RequestProgress {
+struct RequestState {
   const ProbeOptions probe;
-  const bool is_resumable;
+  const ApiRequest& request;
+  const std::string request_id = fmt::format("{:x}{:x}", std::random_device()(), read_clock_us());
   std::atomic<bool> has_received_bytes = false;
   std::atomic<int64_t> wait_start_us = INT64_MAX;  // INT64_MAX while the sink runs; monotonic.
   std::string abort_cause;  // Written by that thread, and read after it has ended.
 };
 
-// Probes until `stop` is requested. The more work an abort would discard, the longer the timeout.
-// Throws Error if a probe fails.
+// Follows the progress of a request that takes long.
+class ProgressPoller {
+ public:
+  ProgressPoller(const RequestState& state, int64_t start_us)
+      : state_(state), poll_us_(start_us), advance_us_(start_us) {}
+
+  // A collector of release 0.6.0 answers with status 404. Throws Error.
+  void poll_if_due(HttpClient& prober) {
+    const int64_t now_us = read_clock_us(CLOCK_MONOTONIC);
+    if (now_us - poll_us_ < kProgressIntervalUs) return;
+    poll_us_ = now_us;
+    const HttpResponse response = prober.send_timed_request(
+        {.path = kProgressPath, .parameters = {{kRequestIdParameter, state_.request_id}}},
+        kLongProbeTimeoutUs);
+    const auto body = nlohmann::json::parse(response.body, nullptr, /*allow_exceptions=*/false);
+    if (!body.contains("step_count") || !body["step_count"].is_number_unsigned()) return;
+    const RequestProgress progress{body["step_count"], body.value("pass", uint64_t{0}),
+                                   body.value("share", 0.0)};
+    if (progress.step_count <= step_count_) return;
+    step_count_ = progress.step_count;
+    advance_us_ = now_us;
+    state_.request.handle_progress(progress);
+  }
+
+  bool has_stalled() const {
+    const int64_t wait_start_us = state_.has_received_bytes ? state_.wait_start_us.load() : 0;
+    return read_clock_us(CLOCK_MONOTONIC) - std::max(advance_us_, wait_start_us) >
+           state_.probe.stall_timeout_us;
+  }
+
+ private:
+  const RequestState& state_;
+  int64_t poll_us_;
+  int64_t advance_us_;
+  uint64_t step_count_ = 0;
+};
+
+// Probes until `stop` is requested or the request has stalled. The more work an abort would
+// discard, the longer the timeout. Throws Error if a probe fails.
 void probe_until_stopped(const std::stop_token& stop, HttpClient& prober, int64_t start_us,
-                         const RequestProgress& progress) {
+                         const RequestState& progress, ProgressPoller& poller) {
   do {
     const int64_t min_timeout_us =
         progress.has_received_bytes ? kLongProbeTimeoutUs : progress.probe.timeout_us;
@@ -55,13 +97,18 @@ void probe_until_stopped(const std::stop_token& stop, HttpClient& prober, int64_
         health.find(kStalledDiskState) != std::string::npos) {
       throw UnavailableError("the collector's disk has stalled");
     }
-  } while (sleep_unless_stopped(stop, kProbeInterval));
+    try {
+      poller.poll_if_due(prober);
+    } catch (const std::exception&) {
+      continue;  // A busy collector may delay it. The next probe shows whether it is paused.
+    }
+  } while (!poller.has_stalled() && sleep_unless_stopped(stop, kProbeInterval));
 }
 
 // An abort is final for a response that has begun and cannot resume, so it also needs a reader that
 // has waited in vain. The second probe rules out that this process was the one that was stopped.
-bool is_abort_justified(HttpClient& prober, const RequestProgress& progress) {
-  if (progress.is_resumable || !progress.has_received_bytes) return true;
+bool is_abort_justified(HttpClient& prober, const RequestState& progress) {
+  if (progress.request.is_resumable || !progress.has_received_bytes) return true;
   try {
     prober.probe_connection(kProbePath, kShortProbeTimeoutUs);
     return false;
@@ -72,26 +119,31 @@ bool is_abort_justified(HttpClient& prober, const RequestProgress& progress) {
 
 // Tells a slow answer from a paused collector, by probing it on a second connection.
 void abort_if_unresponsive(const std::stop_token& stop, const HttpClientOptions& options,
-                           RequestProgress& progress, HttpClient& client) {
+                           RequestState& progress, HttpClient& client) {
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
-  if (!sleep_unless_stopped(stop, kProbeInterval)) return;
+  ProgressPoller poller(progress, start_us);
+  const auto abort_request = [&](std::string cause) {
+    progress.abort_cause = std::move(cause);
+    client.abort_requests();
+  };
   std::optional<HttpClient> prober;
-  try {
-    prober.emplace(options);
-  } catch (const Error&) {
-    return;  // The TLS files are being replaced, which says nothing about the collector.
-  }
-  const std::stop_callback abort_probe(stop, [&] { prober->abort_requests(); });
-  do {
+  while (sleep_unless_stopped(stop, kProbeInterval)) {
+    if (poller.has_stalled())
+      return abort_request(fmt::format("{} s without progress",
+                                       convert_to_seconds(progress.probe.stall_timeout_us)));
     try {
-      probe_until_stopped(stop, *prober, start_us, progress);
-    } catch (const Error& error) {
-      if (is_abort_justified(*prober, progress) && !stop.stop_requested()) {
-        progress.abort_cause = error.what();
-        return client.abort_requests();
-      }
+      if (!prober) prober.emplace(options);
+    } catch (const Error&) {
+      continue;  // The TLS files are being replaced, which says nothing about the collector.
     }
-  } while (sleep_unless_stopped(stop, kProbeInterval));
+    const std::stop_callback abort_probe(stop, [&] { prober->abort_requests(); });
+    try {
+      probe_until_stopped(stop, *prober, start_us, progress, poller);
+    } catch (const Error& error) {
+      if (is_abort_justified(*prober, progress) && !stop.stop_requested())
+        return abort_request(fmt::format("a failed probe: {}", error.what()));
+    }
+  }
 }
 
 // Aborts `client` if the request is cancelled or the collector stops answering.
@@ -100,7 +152,7 @@ HttpResponse send_monitored_request(HttpClient& client, const HttpClientOptions&
                                     const ByteSink& sink) {
   const std::stop_callback abort_on_cancellation(request.cancellation,
                                                  [&] { client.abort_requests(); });
-  RequestProgress progress{probe, request.is_resumable};
+  RequestState progress{probe, request};
   std::jthread prober(abort_if_unresponsive, std::cref(options), std::ref(progress),
                       std::ref(client));
   const auto receive_bytes = [&](std::string_view bytes) {
@@ -114,13 +166,14 @@ HttpResponse send_monitored_request(HttpClient& client, const HttpClientOptions&
         {.method = request.method,
          .path = request.path,
          .parameters = {request.parameters.begin(), request.parameters.end()},
-         .body = request.body},
+         .body = request.body,
+         .headers = {{kRequestIdHeader, progress.request_id}}},
         receive_bytes);
   } catch (const UnavailableError& error) {
     prober.request_stop();
     prober.join();
     if (progress.abort_cause.empty()) throw;
-    throw UnavailableError("{} after a failed probe: {}", error.what(), progress.abort_cause);
+    throw UnavailableError("{} after {}", error.what(), progress.abort_cause);
   }
 }
 
@@ -140,8 +193,9 @@ std::vector<HttpClientOptions> list_client_options(const std::vector<Address>& a
 }  // namespace
 
 ApiClient::ApiClient(const std::vector<Address>& addresses, const std::string& authority_path,
-                     const std::string& token)
-    : pool_(list_client_options(addresses, authority_path, token)) {}
+                     const std::string& token, int64_t stall_timeout_us)
+    : pool_(list_client_options(addresses, authority_path, token)),
+      stall_timeout_us_(stall_timeout_us) {}
 
 void ApiClient::stream(const ApiRequest& request, const ByteSink& sink) const {
   if (request.body.size() > kMaxRequestBodyBytes) {
@@ -170,7 +224,7 @@ void ApiClient::stream(const ApiRequest& request, const ByteSink& sink) const {
           std::exchange(fails_over_early, false)
               ? std::min(kFirstAttemptMarginUs + connection->handshake_us, timeout_us)
               : timeout_us,
-          /*avoids_stalled_disk=*/!is_last_attempt};
+          /*avoids_stalled_disk=*/!is_last_attempt, stall_timeout_us_};
       try {
         return send_request(*connection, probe, request, tracking_sink);
       } catch (const UnavailableError& error) {

@@ -19,6 +19,8 @@ class TokenRefusedError : public InputError {
 struct ProbeOptions {
   int64_t timeout_us = 0;
   bool avoids_stalled_disk = false;
+  int64_t stall_timeout_us =
+      0;  // Also applies later: for a request with neither bytes nor progress.
 };
 
 // A client of the collectors' HTTP API that fails over between them, and reuses its connections.
@@ -26,7 +28,7 @@ struct ProbeOptions {
 class ApiClient {
  public:
   ApiClient(const std::vector<Address>& addresses, const std::string& authority_path,
-            const std::string& token);
+            const std::string& token, int64_t stall_timeout_us = 600 * kSecondUs);
 
   // Passes the response body to `sink`. Tries the next collector if one is down, is paused, fails,
   // lacks the token or has no quorum, unless `sink` has received bytes already, which throws
@@ -42,6 +44,7 @@ class ApiClient {
                     const ApiRequest& request, const ByteSink& sink) const;
 
   mutable ConnectionPool pool_;
+  int64_t stall_timeout_us_;
 };
 
 }  // namespace flowstitch

@@ -38,6 +38,10 @@ class HttpClient::Implementation {
     return exchange_messages(request, sink, options_.read_timeout_us);
   }
 
+  HttpResponse send_timed_request(const HttpRequest& request, int64_t timeout_us) {
+    return exchange_messages(request, {}, timeout_us);
+  }
+
   bool has_open_connection() { return is_reusable_ && !is_aborted_ && !has_server_closed(); }
 
   std::string probe_connection(const std::string& path, int64_t timeout_us) {
@@ -157,6 +161,7 @@ class HttpClient::Implementation {
     message.method_string(request.method);
     message.target(format_target(request.path, request.parameters));
     message.set(http::field::host, format_address(options_.address));
+    for (const auto& [name, value] : request.headers) message.set(name, value);
     if (!options_.bearer_token.empty()) {
       message.set(http::field::authorization, "Bearer " + options_.bearer_token);
     }
@@ -207,6 +212,10 @@ HttpClient::~HttpClient() = default;
 
 HttpResponse HttpClient::send_request(const HttpRequest& request, const HttpBodySink& sink) {
   return implementation_->send_request(request, sink);
+}
+
+HttpResponse HttpClient::send_timed_request(const HttpRequest& request, int64_t timeout_us) {
+  return implementation_->send_timed_request(request, timeout_us);
 }
 
 bool HttpClient::has_open_connection() { return implementation_->has_open_connection(); }

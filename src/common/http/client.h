@@ -23,6 +23,7 @@ struct HttpRequest {
   HttpParameters parameters;  // Percent-encoded into the query string.
   std::string body;
   std::string content_type = "application/json";
+  HttpParameters headers;
 };
 
 // A blocking HTTPS client that keeps its connection open. Use it from one thread at a time.
@@ -35,6 +36,9 @@ class HttpClient {
   // With `sink`, the body of a 200 response goes there instead of into the result. Throws
   // UnavailableError if the connection fails, times out or ends before the response is complete.
   HttpResponse send_request(const HttpRequest& request, const HttpBodySink& sink = {});
+
+  // The same with another limit than read_timeout_us.
+  HttpResponse send_timed_request(const HttpRequest& request, int64_t timeout_us);
 
   // Whether the next request can use the connection of the previous one.
   bool has_open_connection();

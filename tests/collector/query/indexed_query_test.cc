@@ -4,6 +4,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <nlohmann/json.hpp>
 #include <random>
 #include <set>
 #include <sstream>
@@ -255,6 +256,70 @@ TEST_F(IndexedQueryTest, SavedRunIsWrittenAgainOnlyOnceSixOfItsEpochsHaveChanged
   EXPECT_EQ(list_files("/flows.run").size(), 0);
   EXPECT_EQ(list_files("/hour.flows.run").size(), kShardCount);
   compare_all_answers();
+}
+
+TEST_F(IndexedQueryTest, ManyGroupsAreComputedInRangesOfAddressesUnlessAShardRefusesThem) {
+  indexed_.update_indexes();
+  save_hour_runs();
+  const Queries queries = {{{"group_by", "src_addr,dst_addr,dst_port"},
+                            {"distinct", "epoch"},
+                            {"filter", "bytes < 90k"}},
+                           {{"group_by", "src_port,dst_addr/26/122"}}};
+  for (const bool is_refused : {false, true}) {
+    std::set<std::string> partitions;
+    indexed_.observe_request = [&](uint16_t /*shard*/, const ApiRequest& request) {
+      const std::optional<std::string> partition = request.get_text("address_partition");
+      if (partition) partitions.insert(*partition);
+      if (partition && is_refused) throw InputError("unknown parameter address_partition");
+    };
+    compare_answers(queries);
+    EXPECT_TRUE(is_refused ? partitions.size() == queries.size()
+                           : partitions.size() > 3 * queries.size())
+        << partitions.size();
+  }
+}
+
+TEST_F(IndexedQueryTest, TopGroupsOfIntervalsUseBoundsWithAndWithoutSavedRuns) {
+  for (Epoch offset = 2; offset < 9; ++offset) save_flows(kFirst + offset, 0, 300);
+  indexed_.update_indexes();
+  std::multiset<std::optional<std::string>> bounded_intervals;
+  indexed_.observe_request = [&](uint16_t /*shard*/, const ApiRequest& request) {
+    if (request.get_flag("bounds")) bounded_intervals.insert(request.get_text("interval"));
+  };
+  for (const bool is_saved : {false, true}) {
+    if (is_saved) save_hour_runs();
+    for (const char* interval : {"1m", "3m", "7m", "1h", "2h"}) {
+      compare_answers({{{"interval", interval}, {"group_by", "src_addr"}, {"top", "3"}},
+                       {{"interval", interval},
+                        {"group_by", "dst_addr,dst_port"},
+                        {"distinct", "src_addr"},
+                        {"top", "2"}}},
+                      "/v1/flows", 1, 179);
+    }
+    EXPECT_GT(bounded_intervals.count(std::nullopt), 0);
+    EXPECT_EQ(bounded_intervals.contains("3m"), is_saved);
+  }
+}
+
+TEST_F(IndexedQueryTest, ProgressRisesToOneAndEndsWithTheQuery) {
+  indexed_.update_indexes();
+  save_flows(kFirst + 59, 1, 100);  // So that runs and batches both have a share.
+  const auto fetch_progress = [&] {
+    return nlohmann::json::parse(indexed_.fetch("/v1/progress", {{"request_id", "a"}}));
+  };
+  nlohmann::json progress;
+  indexed_.call_shard(0,
+                      {.path = "/v1/flows",
+                       .parameters = {{"epoch", std::to_string(kFirst)},
+                                      {"epoch_count", "180"},
+                                      {"address", "10.0.0.1"},
+                                      {"total", "true"}},
+                       .request_id = "a"},
+                      [&](std::string_view /*bytes*/) { progress = fetch_progress(); });
+  EXPECT_GT(progress["step_count"], 3);
+  EXPECT_EQ(progress["pass"], 1);
+  EXPECT_EQ(progress["share"], 1);
+  EXPECT_EQ(fetch_progress()["step_count"], 0);
 }
 
 TEST_F(IndexedQueryTest, OldestServedEpochIsReadFromItsRun) {

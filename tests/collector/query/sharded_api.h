@@ -82,6 +82,22 @@ class ShardedApi {
     }
   }
 
+  void call_shard(uint16_t shard, const ApiRequest& request, const ByteSink& sink) {
+    if (shard == unavailable_shard) throw UnavailableError("shard {} is unavailable", shard);
+    if (observe_request) observe_request(shard, request);
+    const ApiRoute& route =
+        *std::ranges::find_if(shards_[shard].routes, [&](const ApiRoute& candidate) {
+          return candidate.method == request.method && candidate.path == request.path;
+        });
+    for (const auto& [name, value] : request.parameters) {
+      if (std::ranges::count(route.parameters, name, &ApiParameter::name) == 0) {
+        throw Error("parameter {} is not declared", name);
+      }
+    }
+    const ApiResponse response = route.handle(request);
+    response.write_body ? response.write_body(sink) : sink(response.body);
+  }
+
   MemoryObjectStore& get_store(uint16_t shard) { return shards_[shard].store; }
 
   Timing builder_timing;
@@ -123,22 +139,6 @@ class ShardedApi {
     ApiContext context;
     ApiRoutes routes;
   };
-
-  void call_shard(uint16_t shard, const ApiRequest& request, const ByteSink& sink) {
-    if (shard == unavailable_shard) throw UnavailableError("shard {} is unavailable", shard);
-    if (observe_request) observe_request(shard, request);
-    const ApiRoute& route =
-        *std::ranges::find_if(shards_[shard].routes, [&](const ApiRoute& candidate) {
-          return candidate.method == request.method && candidate.path == request.path;
-        });
-    for (const auto& [name, value] : request.parameters) {
-      if (std::ranges::count(route.parameters, name, &ApiParameter::name) == 0) {
-        throw Error("parameter {} is not declared", name);
-      }
-    }
-    const ApiResponse response = route.handle(request);
-    response.write_body ? response.write_body(sink) : sink(response.body);
-  }
 
   Deployment deployment_;
   std::deque<Shard> shards_;

@@ -67,6 +67,39 @@ TEST_F(ServerTest, PassesParametersAndBodyUnchanged) {
   EXPECT_EQ(fetch_from({start_echo_server()}), "a+b,c &d=%41/é;body");
 }
 
+TEST_F(ServerTest, SilentRequestIsNeitherRepeatedNorEndedUntilItsProgressStops) {
+  constexpr int kAdvancingPollCount = 6;
+  std::atomic<int> request_count = 0;
+  std::atomic<int> poll_count = 0;
+  std::promise<std::string> request_id;
+  const auto report_progress = [&,
+                                id = request_id.get_future().share()](const ApiRequest& request) {
+    EXPECT_EQ(request.get_text(kRequestIdParameter), id.get());
+    return ApiResponse{fmt::format(R"({{"step_count":{},"share":0.5}})",
+                                   std::min(++poll_count, kAdvancingPollCount))};
+  };
+  const auto wait_for_abort = [&](const ApiRequest& request) {
+    if (++request_count > 1) return ApiResponse{"repeated"};
+    request_id.set_value(request.request_id);
+    while (sleep_unless_stopped(request.cancellation, std::chrono::seconds(1))) continue;
+    return ApiResponse();
+  };
+  const Address address =
+      start_server(wait_for_abort, kToken,
+                   {{"GET", kProgressPath, "", {{kRequestIdParameter}}, report_progress}});
+  std::vector<uint64_t> step_counts;
+  request_.handle_progress = [&](const RequestProgress& progress) {
+    EXPECT_EQ(request_count, 1);
+    EXPECT_EQ(progress.share, 0.5);
+    step_counts.push_back(progress.step_count);
+  };
+  // The polls take longer than the timeout.
+  EXPECT_EQ(
+      ApiClient({address}, deployment_.get_authority_path(), kToken, 5 * kSecondUs).fetch(request_),
+      "repeated");
+  EXPECT_EQ(step_counts, (std::vector<uint64_t>{1, 2, 3, 4, 5, 6}));
+}
+
 TEST_F(ServerTest, ConfirmsTheConnectionOfAWaitingClientWithoutAffectingTheResponse) {
   const Address address = start_server([](const ApiRequest& request) {
     return ApiResponse{

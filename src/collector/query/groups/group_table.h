@@ -30,6 +30,7 @@ class GroupTable {
 
   // Once true, additions are discarded and the content is useless.
   bool has_overflowed() const { return allocated_bytes_ > memory_limit_bytes_; }
+  size_t get_allocated_bytes() const { return allocated_bytes_; }
   // For a caller that omits some groups.
   void mark_overflowed() { allocated_bytes_ = memory_limit_bytes_ + 1; }
 

@@ -15,6 +15,13 @@ void TimeSeries::add_group(const ResultRow& group) {
   }
 }
 
+uint64_t TimeSeries::find_min_rank(size_t interval_count) {
+  const std::lock_guard lock(mutex_);
+  uint64_t rank = intervals_.size() < interval_count ? 0 : UINT64_MAX;
+  for (const auto& [first, top_rows] : intervals_) rank = std::min(rank, top_rows.get_min_rank());
+  return rank;
+}
+
 void TimeSeries::add_empty_intervals(uint64_t epoch_step) {
   if (intervals_.empty()) return;
   const Epoch last = intervals_.rbegin()->first;

@@ -18,6 +18,8 @@ class TimeSeries {
 
   // Throws InputError once it would keep more than kMaxOrderedRowCount groups.
   void add_group(const ResultRow& group);
+  // No group with a lower rank will be kept in any of the series' `interval_count` intervals.
+  uint64_t find_min_rank(size_t interval_count);
 
   // Sets each row's start and the duration of its part of `range`. A series of totals also gets a
   // row of zeros for each empty interval between two others. Throws InputError as add_group does.

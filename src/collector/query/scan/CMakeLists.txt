@@ -1,1 +1,1 @@
-add_module(MODULES collector/index common/address_list)
+add_module(MODULES collector/index common/address_list common/api)

@@ -76,7 +76,7 @@ class RunScan {
     }
     run_tasks(tasks.size(), scanner_.threads, [&](size_t index, size_t thread_index) {
       const auto [run, task] = tasks[index];
-      run_task(run->source, run->source.epochs, *task, nullptr, thread_index);
+      run_task(*run, run->source.epochs, *task, nullptr, thread_index);
     });
   }
 
@@ -89,6 +89,8 @@ class RunScan {
       try {
         SearchPlan plan = search_.plan_search(*run.run);
         if (run.is_saved || plan.estimated_row_count < record_count) {
+          scanner_.progress->add_step(plan.tasks.empty() ? static_cast<double>(run.epochs.size())
+                                                         : 0);
           hour.runs.push_back({std::move(run), std::move(plan.tasks)});
           continue;
         }
@@ -107,12 +109,12 @@ class RunScan {
       rest = rest.subspan(epochs.size());
       SnapshotLoader snapshots(scanner_.store);
       run_tasks(run.tasks.size(), scanner_.threads, [&](size_t index, size_t thread_index) {
-        run_task(run.source, epochs, run.tasks[index], &snapshots, thread_index);
+        run_task(run, epochs, run.tasks[index], &snapshots, thread_index);
       });
     }
   }
 
-  void run_task(const OpenRun& run, std::span<const Epoch> epochs, const SearchTask& task,
+  void run_task(const PlannedRun& run, std::span<const Epoch> epochs, const SearchTask& task,
                 SnapshotLoader* snapshots, size_t thread_index) {
     check_not_cancelled(cancellation_);
     if (is_finished_) return;
@@ -122,13 +124,16 @@ class RunScan {
       if (!is_finished_ && !handle_chunk_(chunk, snapshot, thread_index)) is_finished_ = true;
     };
     try {
-      search_.run_task(*run.run, epochs, task, pass_chunk, /*splits_epochs=*/snapshots != nullptr);
+      search_.run_task(*run.source.run, epochs, task, pass_chunk,
+                       /*splits_epochs=*/snapshots != nullptr);
     } catch (const CorruptDataError& error) {
       // Some of the run's rows may have been passed on, so the scan must start again.
-      run.handle_damage(error);
+      run.source.handle_damage(error);
       throw InterruptedResponseError("the run of epoch {} is damaged on this replica: {}",
                                      epochs.front(), error.what());
     }
+    scanner_.progress->add_step(static_cast<double>(epochs.size()) /
+                                static_cast<double>(run.tasks.size()));
   }
 
   const ShardScanner& scanner_;

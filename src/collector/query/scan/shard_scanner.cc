@@ -55,6 +55,7 @@ class ShardScan {
                 check_not_cancelled(cancellation_);
                 for (const MergedEpochPointer& epoch : read_merged_epoch(identities[index].epoch))
                   epochs[index] = epoch;
+                scanner_.progress->add_step();
               });
     std::vector<std::pair<const MergedEpoch*, uint32_t>> batches;
     size_t epoch_bytes = 0;
@@ -67,6 +68,8 @@ class ShardScan {
     run_tasks(batches.size(), scanner_.threads, [&](size_t index, size_t thread_index) {
       if (is_finished_) return;
       scan_stored_batch(*batches[index].first, batches[index].second, thread_index);
+      scanner_.progress->add_step(1.0 /
+                                  static_cast<double>(batches[index].first->get_batch_count()));
     });
     return epoch_bytes;
   }
@@ -153,9 +156,15 @@ uint64_t ShardScanner::scan_rows(const RowSource& source, const std::stop_token&
   // The predecessor of the oldest served epoch is retained, but not listed.
   if (!epochs.empty() && epochs[0].epoch == store.get_first_served_epoch())
     epochs[0].previous_digest = store.read_local(epochs[0].epoch - 1)->digest;
+  progress->begin_scan(epochs.size());
   if (rollups.kind != nullptr) {
+    const auto read_file = [&](const IndexFile& file, auto file_epochs, size_t thread_index) {
+      const bool is_used = rollups.read_file(file, file_epochs, thread_index);
+      progress->add_step(is_used ? static_cast<double>(file_epochs.size()) : 0);
+      return is_used;
+    };
     epochs = read_index_files(store, *rollups.kind, merge_service.get_timing(), std::move(epochs),
-                              threads, cancellation, rollups.read_file);
+                              threads, cancellation, read_file);
   }
   ShardScan(*this, source, cancellation, handle_rows).scan_epochs(std::move(epochs));
   return revision;

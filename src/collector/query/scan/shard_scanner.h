@@ -9,6 +9,7 @@
 #include "collector/merge/merge_service.h"
 #include "collector/query/scan/condition.h"
 #include "collector/query/scan/field_reader.h"
+#include "collector/query/scan/scan_progress.h"
 #include "common/api/time_range.h"
 
 namespace flowstitch::collector {
@@ -41,6 +42,7 @@ struct ShardScanner {
   // The SelectionHandler has no effect before its last read of the batch. A scan that finds corrupt
   // data can then wait for the repair and repeat the call.
   bool is_handler_repeatable = false;
+  std::shared_ptr<ScanProgress> progress = std::make_shared<ScanProgress>();
 
   // Passes the rows of `source` to `handle_rows`, and returns a hash of the revisions of the
   // scanned epochs. Throws UnavailableError, also within one batch of a cancellation.
