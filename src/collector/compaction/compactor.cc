@@ -281,21 +281,25 @@ std::optional<RunName> Compactor::find_irreparable_run(const Round& round) const
   return std::nullopt;
 }
 
-// Each epoch is a task of its own, so that an upload waits for at most one.
+// Each epoch is a task of its own, so that an upload waits for at most one. The empty task before
+// it waits while the verify executor is paused.
 void Compactor::replace_batches(const Period& period, std::vector<ObjectId> ids) {
   if (ids.empty()) return find_work(period.first);
   const auto first = std::ranges::lower_bound(ids, ids.back().epoch, {}, &ObjectId::epoch);
-  std::vector<ObjectId> epoch_ids(first, ids.end());
+  const std::vector<ObjectId> epoch_ids(first, ids.end());
   ids.erase(first, ids.end());
-  const size_t batch_count = epoch_ids.size();
-  submit_disk_task(
-      environment_.write_executor,
-      [&store = environment_.store, epoch_ids = std::move(epoch_ids)] {
-        return replace_listed_batches(store, epoch_ids);
-      },
-      [this, period, batch_count, ids = std::move(ids)](int64_t, bool is_replaced) {
-        replaced_batch_count_ += is_replaced ? batch_count : 0;
-        replace_batches(period, ids);
+  environment_.verify_executor.submit_task(
+      [] {},
+      [this, period, epoch_ids, ids = std::move(ids)](int64_t) {
+        submit_disk_task(
+            environment_.write_executor,
+            [&store = environment_.store, epoch_ids] {
+              return replace_listed_batches(store, epoch_ids);
+            },
+            [this, period, batch_count = epoch_ids.size(), ids](int64_t, bool is_replaced) {
+              replaced_batch_count_ += is_replaced ? batch_count : 0;
+              replace_batches(period, ids);
+            });
       });
 }
 

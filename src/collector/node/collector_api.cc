@@ -100,7 +100,7 @@ class CollectorApi final : public ApiServices {
       record_phase(pb::PhaseTime::MERGED, epoch, /*is_complete=*/false);
     });
     reports_.set_report_handler(std::bind_front(environment.record_phase, pb::PhaseTime::REPORTED));
-    pipeline_.set_steps(make_steps(), store_, context_.get_time_us);
+    pipeline_.set_steps(make_steps(environment.close_pause), store_, context_.get_time_us);
     pipeline_threads_.emplace(pipeline_);
   }
 
@@ -115,7 +115,7 @@ class CollectorApi final : public ApiServices {
   void stop_background_work() override { pipeline_threads_.reset(); }
 
  private:
-  std::vector<Step> make_steps() {
+  std::vector<Step> make_steps(BackgroundPause& close_pause) {
     const Timing& timing = deployment_.timing;
     const SettlementTest is_settled =
         std::bind_front(&CoverageConfig::is_epoch_settled,
@@ -127,6 +127,14 @@ class CollectorApi final : public ApiServices {
     for (const auto& group : {coverage_steps_.make_steps(),
                               make_derived_file_steps(context_, merge_service_, is_settled)}) {
       steps.insert(steps.end(), group.begin(), group.end());
+    }
+    for (Step& step : steps) {
+      if (step.worker != Worker::kIndex) continue;
+      step.run_task = [&close_pause, run_task = step.run_task](const StepTask& task) {
+        close_pause.wait_for_end(task.stop);
+        const PauseScope scope(&close_pause);
+        return run_task(task);
+      };
     }
     return steps;
   }

@@ -7,6 +7,7 @@
 #include "collector/pipeline/arrival_notifier.h"
 #include "collector/pipeline/step.h"
 #include "collector/top/top_subscriber.h"
+#include "common/base/background_pause.h"
 #include "common/clock/clock_agreement.h"
 #include "common/net/node_runtime.h"
 
@@ -27,6 +28,7 @@ struct ApiEnvironment {
   const Timeline& timeline;
   TopSubscriber& top_subscriber;
   std::function<void(Phase, Epoch, bool is_complete)> record_phase;  // Thread-safe. See PhaseTimer.
+  BackgroundPause& close_pause;  // Of the steps that write runs and rollups.
 };
 
 // The routes of the HTTP API and the services behind them, for one revision of the deployment.

@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "collector/api/shard_retention.h"
+#include "collector/compaction/close_pause.h"
 #include "collector/compaction/compactor.h"
 #include "collector/index/run_directory.h"
 #include "collector/merge/merge_service.h"
@@ -100,21 +101,26 @@ void run_collector(const CollectorNodeOptions& options) {
   claim_data_directory(local_store, deployment.shard_seed, deployment.get_shard_layout(),
                        options.index / kReplicaCount);
   const auto maintenance = resolve_maintenance_options(options, local_store.get_used_bytes());
+  ClosePause close_pause(timing);
+  const ArrivalNotifier::Subscription pause_subscription(
+      arrivals, [&](Epoch epoch) { close_pause.handle_arrival(runtime.get_time_us(), epoch); });
   WorkerExecutor write_executor(runtime);
   WorkerExecutor scrub_executor(runtime);
   WorkerExecutor copy_executor(runtime);
   WorkerExecutor version_executor(runtime);
   WorkerExecutor transfer_executor(runtime);
   WorkerExecutor verify_executor(runtime);
+  PausableExecutor pausable_scrub_executor(scrub_executor, close_pause.get_pause());
+  PausableExecutor pausable_verify_executor(verify_executor, close_pause.get_pause());
   const Epoch first_shard_epoch = deployment.collectors.at(options.index).first_epoch;
-  Replica replica(
-      {options.index, timing, maintenance, deployment.get_shard_layout(),
-       /*is_shard_confirmed=*/first_shard_epoch == 0},
-      {runtime.get_transport(), local_store, write_executor, scrub_executor, copy_executor},
-      runtime.get_time_us());
-  Compactor compactor(
-      make_compaction_options(options.index, timing),
-      {runtime.get_transport(), local_store, write_executor, transfer_executor, verify_executor});
+  Replica replica({options.index, timing, maintenance, deployment.get_shard_layout(),
+                   /*is_shard_confirmed=*/first_shard_epoch == 0},
+                  {runtime.get_transport(), local_store, write_executor, pausable_scrub_executor,
+                   copy_executor},
+                  runtime.get_time_us());
+  Compactor compactor(make_compaction_options(options.index, timing),
+                      {runtime.get_transport(), local_store, write_executor, transfer_executor,
+                       pausable_verify_executor});
   replica.set_stub_handler(std::bind_front(&Compactor::receive_stub, &compactor));
   const RestoreOptions restore_options{get_default_merge_options().threads,
                                        read_memory_limit_bytes() / 16};
@@ -134,6 +140,7 @@ void run_collector(const CollectorNodeOptions& options) {
   TopSubscriber top_subscriber(runtime.get_transport());
   std::optional<PhaseTimer> phase_timer;  // Once the time is admitted.
   const auto record_phase = [&](Phase phase, Epoch epoch, bool is_complete) {
+    if (phase == pb::PhaseTime::REPORTED && is_complete) close_pause.handle_complete_report(epoch);
     runtime.post_task([&phase_timer, now_us = runtime.get_time_us(), epoch, phase, is_complete] {
       if (phase_timer) phase_timer->record_phase(now_us, epoch, phase, is_complete);
     });
@@ -142,6 +149,7 @@ void run_collector(const CollectorNodeOptions& options) {
   const absl::Cleanup stop_threads = [&] {
     store.close();
     compactor.request_stop();
+    close_pause.handle_complete_report(kLastEpoch);
     // Their tasks use objects that are destroyed before the executors.
     for (WorkerExecutor* executor : {&version_executor, &write_executor, &scrub_executor,
                                      &copy_executor, &transfer_executor, &verify_executor}) {
@@ -152,7 +160,8 @@ void run_collector(const CollectorNodeOptions& options) {
       loaded,
       ApiEnvironment{options.index, runtime, dated_store, misdated_store, arrivals, versions,
                      revisions, std::bind_front(read_health, std::cref(replica), std::cref(disk)),
-                     clock.get_agreement(), timeline, top_subscriber, record_phase});
+                     clock.get_agreement(), timeline, top_subscriber, record_phase,
+                     close_pause.get_pause()});
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     // The replica refuses reads once a shard that it lacks is in use, which protects the services.
     if (!api->apply_deployment(next)) return false;

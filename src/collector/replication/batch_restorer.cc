@@ -4,6 +4,7 @@
 
 #include "collector/replication/run_contents.h"
 #include "collector/replication/sorted_ids.h"
+#include "common/base/background_pause.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -32,6 +33,7 @@ EpochSnapshotPointer BatchRestorer::load_batches(const EpochSnapshotPointer& sna
   if (!snapshot || !has_stubs(*snapshot)) return snapshot;
   const auto loaded = std::make_shared<EpochSnapshot>(*snapshot);
   if (fill_from_cache(*loaded)) return loaded;
+  const PauseScope no_pause(nullptr);
   const std::scoped_lock lock(scan_mutex_);
   if (fill_from_cache(*loaded)) return loaded;
   const Epoch epoch = snapshot->epoch;

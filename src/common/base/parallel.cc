@@ -8,6 +8,7 @@
 #include <future>
 #include <vector>
 
+#include "common/base/background_pause.h"
 #include "common/base/snapshot_scope.h"
 
 namespace flowstitch {
@@ -23,8 +24,10 @@ void lower_thread_priority(int nice_increment) { std::ignore = nice(nice_increme
 void run_tasks(size_t task_count, const ThreadOptions& options,
                const std::function<void(size_t task_index, size_t thread_index)>& run_task) {
   std::atomic<size_t> next_task = 0;
-  const auto run_thread = [&, snapshot = SnapshotScope::get_snapshot()](size_t thread_index) {
+  const auto run_thread = [&, snapshot = SnapshotScope::get_snapshot(),
+                           pause = PauseScope::get_pause()](size_t thread_index) {
     const SnapshotScope scope(snapshot);
+    const PauseScope pause_scope(pause);
     lower_thread_priority(options.nice_increment);
     try {
       for (size_t task = next_task++; task < task_count; task = next_task++) {
