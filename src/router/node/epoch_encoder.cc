@@ -106,6 +106,11 @@ void EpochEncoder::encode_planned_batch(const PlannedBatch& batch) {
       sequence,    options_.router,          batch.shard};
   const int64_t start_us = options_.timing.get_start_us(get_epoch());
   const auto read_record = [&](uint32_t index, FlowRecord& record) {
+    // With several shards, the gaps between a batch's slots defeat the hardware's prefetcher.
+    constexpr uint32_t kPrefetchDistance = 16;
+    const SlotIndex later_slot = batch.slots[std::min(index + kPrefetchDistance, record_count - 1)];
+    state_.records->prefetch_slot(later_slot);
+    state_.records->prefetch_details(later_slot);
     const SlotIndex slot = batch.slots[index];
     state_.records->read_record(slot, start_us, record);
     record.context = get_context(slot);
