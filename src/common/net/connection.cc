@@ -20,6 +20,9 @@ static_assert(std::endian::native == std::endian::little);
 constexpr uint16_t kWireVersion = 1;
 constexpr int64_t kConnectTimeoutUs = 2 * kSecondUs;
 constexpr int64_t kHandshakeTimeoutUs = 20 * kSecondUs;
+// The observer's backlog of one connection is at most this and one further message.
+constexpr size_t kMaxReadAheadBytes = size_t{32} << 10;
+constexpr size_t kMessageOverheadBytes = 256;
 // Asio writes each TLS record on its own, which would send short segments.
 constexpr size_t kMinCorkedBytes = size_t{32} << 10;
 
@@ -219,12 +222,27 @@ void Connection::continue_body(asio::mutable_buffer remainder) {
                           }));
 }
 
-// The next read waits for the observer, which bounds its backlog to one message per connection.
+// Small messages are read ahead. Otherwise each would wait for a turn of both threads, and on a
+// busy host a router's newest offer would wait for seconds behind its older ones.
 void Connection::deliver_message() {
-  asio::dispatch(observer_.get_executor(), [self = shared_from_this()] {
-    self->observer_.handle_receive(*self->peer_, std::exchange(self->incoming_message_, {}));
-    asio::dispatch(self->stream_.get_executor(), [self] { self->read_prefix(); });
-  });
+  const size_t size =
+      kMessageOverheadBytes + incoming_message_.header.size() + incoming_message_.payload.size();
+  undelivered_bytes_ += size;
+  is_read_paused_ = true;
+  asio::dispatch(observer_.get_executor(),
+                 [self = shared_from_this(), size, message = std::exchange(incoming_message_, {})] {
+                   self->observer_.handle_receive(*self->peer_, message);
+                   asio::dispatch(self->stream_.get_executor(), [self, size] {
+                     self->undelivered_bytes_ -= size;
+                     self->resume_reading();
+                   });
+                 });
+  resume_reading();
+}
+
+void Connection::resume_reading() {
+  if (undelivered_bytes_ < kMaxReadAheadBytes && std::exchange(is_read_paused_, false))
+    read_prefix();
 }
 
 void Connection::write_next_message() {

@@ -87,6 +87,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void read_body();
   void continue_body(asio::mutable_buffer remainder);
   void deliver_message();
+  void resume_reading();
   void write_next_message();
 
   asio::ssl::stream<asio::ip::tcp::socket> stream_;
@@ -105,6 +106,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   int64_t last_segment_us_ = 0;  // When close_if_silent last saw that count change.
   FramePrefix incoming_prefix_;
   Message incoming_message_;
+  size_t undelivered_bytes_ = 0;
+  bool is_read_paused_ = false;
   FramePrefix outgoing_prefix_;
   std::deque<Message> queue_;  // The front message is being written once established.
   std::atomic<size_t> queued_bytes_ = 0;

@@ -10,6 +10,8 @@ namespace {
 
 // Bounds the offers that a collector holds for one writer. They exceed its credit for one writer.
 constexpr ptrdiff_t kMaxActiveObjectCount = 32;
+// For a batch behind those of a later epoch, which wait in the connection for the earlier messages.
+constexpr ptrdiff_t kMaxBacklogBatchCount = 8;
 constexpr int kMaxProbeDoublingCount = 2;
 constexpr int64_t kMaxWaitIntervalCount = 32;  // Between two probes of an object that must wait.
 constexpr int64_t kScansPerProbeInterval = 8;
@@ -58,7 +60,10 @@ std::optional<ObjectId> TransferQueue::find_next_object() const {
     if (lane.waiting.empty()) continue;
     const ObjectId& id = *lane.waiting.begin();
     const auto first_older = lane.active.upper_bound({id.epoch, ObjectKind{}});
-    if (std::distance(lane.active.begin(), first_older) < kMaxActiveObjectCount) return id;
+    const bool is_backlog = id.kind == ObjectKind::kBatch && !lane.active.empty() &&
+                            lane.active.begin()->first.epoch > id.epoch;
+    const ptrdiff_t max_count = is_backlog ? kMaxBacklogBatchCount : kMaxActiveObjectCount;
+    if (std::distance(lane.active.begin(), first_older) < max_count) return id;
   }
   return std::nullopt;
 }
