@@ -3,6 +3,7 @@
 #include <fmt/ranges.h>
 
 #include <algorithm>
+#include <cstring>
 
 #include "collector/versions/shard_versions.h"
 #include "common/batch/batch_reader.h"
@@ -73,6 +74,12 @@ void Checker::check_report(const collector::EpochReport& report) {
   increment_counter("report");
   first_report_us_.try_emplace(report.get_summary().epoch(), scheduler_.get_time_us());
   check_coverage_claims(report);
+  if (const auto& others = report.get_report_without_floods()) {
+    increment_counter("flood_report");
+    if (collector::get_min_coverage(others->get_summary()) == 1)
+      increment_counter("isolated_flood");
+    check_coverage_claims(*others, report.get_analysis().floods);
+  }
   check_gaps(report.get_summary());
 }
 
@@ -160,7 +167,8 @@ void Checker::add_version(const StoredObject& object) {
 }
 
 // A flow that has no saved record is missing on each path that it took, so each must admit it.
-void Checker::check_coverage_claims(const collector::EpochReport& report) {
+void Checker::check_coverage_claims(const collector::EpochReport& report,
+                                    std::span<const collector::FloodTotal> omitted_floods) {
   const pb::CoverageSummary& summary = report.get_summary();
   const Epoch epoch = summary.epoch();
   std::map<Path, double> claims;
@@ -171,6 +179,11 @@ void Checker::check_coverage_claims(const collector::EpochReport& report) {
   double missing_count = 0;
   double admitted_count = 0;
   for (FlowId flow = 0; flow < traffic_.get_flows().size(); ++flow) {
+    FlowKey key{.dst_addr = traffic_.get_flows()[flow].is_to_victim ? kVictimAddress : IpAddress()};
+    std::memcpy(key.src_addr.data(), &flow, sizeof flow);
+    if (std::ranges::any_of(omitted_floods,
+                            [&](const auto& flood) { return flood.prefix.matches_flow(key); }))
+      continue;
     std::optional<double> best_claim;
     for (const TruePacket& packet : traffic_.get_flows()[flow].packets) {
       // A loop can hold a packet beyond the path delay, and so beyond the epoch's end.

@@ -49,7 +49,8 @@ class Checker {
 
   void add_saved_batch(const StoredObject& object);
   void add_version(const StoredObject& object);
-  void check_coverage_claims(const collector::EpochReport& report);
+  void check_coverage_claims(const collector::EpochReport& report,
+                             std::span<const collector::FloodTotal> omitted_floods = {});
   void check_gaps(const pb::CoverageSummary& summary);
   void check_single_owner(Epoch epoch, FlowId flow);
   bool is_planned_path(uint32_t version, const Path& path) const;

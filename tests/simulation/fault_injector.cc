@@ -29,6 +29,7 @@ FaultInjector::FaultInjector(Cluster& cluster, int64_t period_us)
   if (cluster_.profile == Profile::kShardOutage) schedule_shard_outage(period_us);
   if (cluster_.profile == Profile::kSiteOutage) schedule_site_outage(period_us);
   if (cluster_.profile == Profile::kSeveralFeeds) schedule_feed_faults(period_us);
+  if (cluster_.profile == Profile::kFloods) schedule_floods(period_us);
   if (cluster_.profile == Profile::kCompaction) schedule_compaction_faults(period_us);
   if (cluster_.profile == Profile::kClockSteps) schedule_lasting_step(period_us);
   if (cluster_.profile != Profile::kLongOutage) return;
@@ -65,6 +66,17 @@ void FaultInjector::schedule_site_outage(int64_t period_us) {
     };
     scheduler_.schedule_event(start_us, [this, start_outage, duration_us = period_us - start_us] {
       scheduler_.schedule_event(duration_us, start_outage());
+    });
+  }
+}
+
+void FaultInjector::schedule_floods(int64_t period_us) {
+  for (int64_t count = scheduler_.draw_integer(1, 2); count > 0; --count) {
+    const int64_t start_us = scheduler_.draw_integer(0, period_us * 3 / 4);
+    const int64_t duration_us = std::min(
+        period_us - start_us, scheduler_.draw_integer(1, 4) * cluster_.timing.epoch_us / 2);
+    scheduler_.schedule_event(start_us, [this, duration_us] {
+      cluster_.traffic.schedule_flood(duration_us, scheduler_.draw_integer(1500, 4000));
     });
   }
 }

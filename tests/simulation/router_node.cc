@@ -10,6 +10,11 @@ void inject_manifest_bug(InjectedBug bug, StoredObject& object) {
   auto manifest = parse_proto<pb::Manifest>(object.content.view());
   if (bug == InjectedBug::kHiddenCaptureDrops) manifest.clear_drops();
   if (bug == InjectedBug::kUnlinkedManifests) manifest.clear_link();
+  if (bug == InjectedBug::kHiddenFloods) manifest.clear_flood_prefixes();
+  if (bug == InjectedBug::kMisnamedFloods) {
+    for (pb::FloodPrefix& flood : *manifest.mutable_flood_prefixes())
+      ++flood.mutable_address()->front();
+  }
   if (bug == InjectedBug::kAuditedStandby) {
     pb::AuditList& list = *manifest.mutable_measurement()->mutable_audit_list();
     *list.mutable_record_fingerprints() = list.fingerprints();

@@ -11,6 +11,7 @@ int main(int argument_count, char** arguments) {
                                                 {"router-stops", Profile::kRouterStops},
                                                 {"shard-outage", Profile::kShardOutage},
                                                 {"several-feeds", Profile::kSeveralFeeds},
+                                                {"floods", Profile::kFloods},
                                                 {"storage", Profile::kStorage},
                                                 {"compaction", Profile::kCompaction},
                                                 {"clock-steps", Profile::kClockSteps}};

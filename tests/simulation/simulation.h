@@ -65,6 +65,8 @@ enum class InjectedBug {
   kWideCuts,             // They learn that those contexts have lost all hashes.
   kEarlyGrants,          // Routers grant the whole epoch, whatever a version states.
   kAuditedStandby,       // Audit lists name every flow in the table as recorded.
+  kHiddenFloods,         // Manifests omit their flood prefixes.
+  kMisnamedFloods,       // They name other addresses.
 };
 
 enum class Profile {
@@ -75,6 +77,7 @@ enum class Profile {
   kRouterStops,  // Adds to kBasic: routers stop in order, and may lose what they have spooled.
   kShardOutage,  // Like kBasic with two shards, of which one loses its quorum while routes change.
   kSeveralFeeds,  // Like kBasic with three feeds, more faults of them, and more link changes.
+  kFloods,        // Adds floods to kBasic, which may begin during any fault.
   kStorage,       // Adds to kBasic: several shards, an added shard, retention limits and orderly
                   // restarts.
   kCompaction,    // Adds to kStorage: runs replace batches, with faults in each step of that.

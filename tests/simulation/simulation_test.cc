@@ -12,6 +12,7 @@ constexpr uint64_t kSeedCount = 150;
 constexpr uint64_t kLongOutageSeedCount = 40;
 constexpr uint64_t kShardOutageSeedCount = 20;
 constexpr uint64_t kSeveralFeedsSeedCount = 30;
+constexpr uint64_t kFloodSeedCount = 30;
 constexpr uint64_t kStorageSeedCount = 20;
 constexpr uint64_t kCompactionSeedCount = 40;
 constexpr uint64_t kPipelineSeedCount = 8;
@@ -104,6 +105,14 @@ TEST_F(SimulationTest, KeepsEveryPromiseWithSeveralFeeds) {
   run_seeds(kSeveralFeedsSeedCount, kProfile, {"version_topology", "checked_history"});
   EXPECT_TRUE(is_detected(InjectedBug::kStaleFeeds, Property::kCoverageHeld, kProfile));
   EXPECT_TRUE(is_detected(InjectedBug::kSharedRetractions, Property::kRedundantFeeds, kProfile));
+}
+
+TEST_F(SimulationTest, KeepsEveryPromiseDuringFloods) {
+  constexpr Profile kProfile = Profile::kFloods;
+  run_seeds(kFloodSeedCount, kProfile, {"flood_report", "isolated_flood"});
+  EXPECT_TRUE(is_detected(InjectedBug::kHiddenFloods, Property::kCoverageHeld, kProfile));
+  EXPECT_TRUE(is_detected(InjectedBug::kMisnamedFloods, Property::kCoverageHeld, kProfile));
+  EXPECT_TRUE(is_detected(InjectedBug::kMisnamedFloods, Property::kWithinBudget, kProfile));
 }
 
 TEST_F(SimulationTest, KeepsSavedDataAndRecoversFromClockSteps) {

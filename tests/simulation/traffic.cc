@@ -41,7 +41,7 @@ FlowId get_flow_id(const FlowKey& key) {
 }
 
 void CaptureQueue::add_packet(int64_t time_us, const PacketArrival& arrival) {
-  const auto& [context, flow, size, ttl, identification] = arrival;
+  const auto& [context, flow, size, ttl, identification, is_to_victim] = arrival;
   constexpr size_t kIdentificationOffset = 5;
   constexpr size_t kTtlOffset = 8;
   constexpr size_t kProtocolOffset = 9;
@@ -53,6 +53,8 @@ void CaptureQueue::add_packet(int64_t time_us, const PacketArrival& arrival) {
   entry.header[kTtlOffset] = ttl;
   entry.header[kProtocolOffset] = 17;
   std::memcpy(&entry.header[kSourceOffset], &flow, sizeof flow);
+  if (is_to_victim)
+    std::memcpy(&entry.header[kSourceOffset + sizeof flow], kVictimAddress.data(), 4);
   queue_.push_back(entry);
 }
 
@@ -111,6 +113,19 @@ void Traffic::schedule_surge(int64_t duration_us, size_t factor) {
   }
 }
 
+void Traffic::schedule_flood(int64_t duration_us, int64_t flow_count) {
+  const size_t router_count = adopted_state_indexes_.size();
+  Demand demand = demands_[scheduler_.draw_index(demands_.size())];
+  const bool is_distributed = scheduler_.draw_boolean(0.5);
+  for (; flow_count > 0; --flow_count) {
+    if (is_distributed) demand.source = static_cast<RouterId>(scheduler_.draw_index(router_count));
+    const FlowId flow = add_flow(demand);
+    flows_[flow].is_to_victim = true;
+    flows_[flow].is_flood = flow_count % 10 != 0;
+    schedule_packets(flow, duration_us, flows_[flow].is_flood ? 1 : 2);
+  }
+}
+
 void Traffic::change_link(Link link) {
   const std::vector<Link> links{link, {link.target, link.source, link.weight, link.is_up}};
   Topology topology = states_.back().topology;
@@ -156,12 +171,13 @@ void Traffic::schedule_packets(FlowId flow, int64_t duration_us, int64_t count) 
 }
 
 void Traffic::send_packet(FlowId flow) {
-  auto& [source, target, policy, packets] = flows_[flow];
-  const auto size = static_cast<uint16_t>(scheduler_.draw_integer(28, 1500));
+  auto& [source, target, policy, packets, is_to_victim, is_flood] = flows_[flow];
+  const auto size = static_cast<uint16_t>(is_flood ? 40 : scheduler_.draw_integer(28, 1500));
   packets.push_back({scheduler_.get_time_us(), size});
   const auto identification = static_cast<uint8_t>(packets.size());
-  forward_packet(
-      {{{kNoRouter, source}, flow, size, kInitialTtl, identification}, packets.size() - 1, policy});
+  forward_packet({{{kNoRouter, source}, flow, size, kInitialTtl, identification, is_to_victim},
+                  packets.size() - 1,
+                  policy});
 }
 
 RouterId Traffic::select_next_hop(FlowId flow, RouterId router, RouterId destination) const {

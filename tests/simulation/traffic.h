@@ -16,6 +16,9 @@ using FlowId = uint32_t;  // Also the flow's IPv4 source address.
 // kNoRouter marks a re-entry, and kDiscardHop ends the path of a discarded packet.
 using Path = std::vector<RouterId>;
 
+// The destination address of floods and of some other flows. That of the rest is 0.0.0.0.
+inline constexpr IpAddress kVictimAddress = {198, 51, 100, 7};
+
 FlowId get_flow_id(const FlowKey& key);
 
 struct TruePacket {
@@ -32,6 +35,7 @@ struct PacketArrival {
   uint16_t size = 0;
   uint8_t ttl = 0;
   uint8_t identification = 0;
+  bool is_to_victim = false;
 };
 
 // Where a flow leaves the shortest paths. Each member is kNoRouter if the flow has no such router.
@@ -46,6 +50,8 @@ struct TrueFlow {
   RouterId target = 0;
   FlowPolicy policy;
   std::vector<TruePacket> packets;
+  bool is_to_victim = false;
+  bool is_flood = false;
 };
 
 // The capture queue of one router process.
@@ -82,6 +88,8 @@ class Traffic {
   // Schedules one epoch of the demands from now on.
   void schedule_epoch();
   void schedule_surge(int64_t duration_us, size_t factor);
+  // From one ingress or from all. A tenth of the flows are real ones to the same address.
+  void schedule_flood(int64_t duration_us, int64_t flow_count);
   // Changes both directions of `link`.
   void change_link(Link link);
 

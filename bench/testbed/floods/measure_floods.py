@@ -1,7 +1,7 @@
 """Runs one network with and without each flood, and compares the missing shares of other flows.
 
 The flood begins in the middle of the third epoch and lasts to the end of the run. The run without
-it has the same events at a rate of 0.
+it has the same events at a rate of 0, and is repeated to show how much two runs differ.
 """
 
 import argparse
@@ -63,6 +63,7 @@ def run_scenario(arguments: argparse.Namespace, ingress: str, egress: str, name:
     )
     directory = arguments.output / name
     options = [f"--output={directory}", f"--check-sample={arguments.check_sample}"]
+    options += ["--controller-option=--no-standby"] if arguments.no_standby else []
     with (arguments.output / f"{name}.log").open("w") as log:
         subprocess.run([arguments.program, "testbed", scenario, *options], stdout=log, stderr=log)
     shutil.rmtree(directory / "nodes")  # A flood fills every table on its paths.
@@ -99,6 +100,7 @@ def main() -> None:
     parser.add_argument("--output", type=Path, required=True, help="directory for the results")
     parser.add_argument("--program", default=Path(__file__).parents[3] / "build/flowstitch")
     parser.add_argument("--floods", nargs="+", choices=FLOODS, default=list(FLOODS))
+    parser.add_argument("--no-standby", action="store_true")
     parser.add_argument("--family", default="hierarchy")
     defaults = {"rate": 1_000_000, "routers": 40, "flows": 1_500_000, "budget": 150_000}
     defaults |= {"epochs": 4, "epoch-seconds": 60, "seed": 1, "check-sample": 4, "jobs": 2}
@@ -106,7 +108,7 @@ def main() -> None:
         parser.add_argument(f"--{name}", type=int, default=default)
     arguments = parser.parse_args()
     ingress, egress = generate_network(arguments)
-    names = ["none", *arguments.floods]
+    names = ["none", "none-again", *arguments.floods]
     with ThreadPoolExecutor(arguments.jobs) as pool:
         summaries = list(pool.map(partial(run_scenario, arguments, ingress, egress), names))
     print("Percent missing. The last column is the greatest increase at any ingress, in points.")
