@@ -83,10 +83,9 @@ class EpochSimulator {
     for (Demand& demand : network_.demands) demand.flow_count *= demand.source == source ? 3 : 1;
     const controller::PlanInput input =
         controller::make_plan_input(planner_, network_, kRecordBudget);
-    assignment_ = planner_
-                      .solve(input, make_deadline_check(CLOCK_MONOTONIC, kPlanTimeLimitUs / 2),
-                             make_deadline_check(CLOCK_MONOTONIC, kPlanTimeLimitUs), assignment_)
-                      .assignment;
+    assignment_ =
+        planner_.solve(input, make_share_timer(CLOCK_MONOTONIC, kPlanTimeLimitUs), assignment_)
+            .assignment;
     for (std::vector<Table>& tables : tables_) tables.emplace_back();
     for (const ContextRanges& entry : assignment_) {
       tables_[entry.context.router].back().push_back(entry);

@@ -73,9 +73,7 @@ PlanEvaluation evaluate_planner(const TestNetwork& network, PlannerOptions optio
   options.thread_count = 2;
   Planner planner(options);
   const PlanInput input = make_plan_input(planner, network, kBudget);
-  const Plan plan = planner.solve(input, [](double share) {
-    return make_deadline_check(CLOCK_MONOTONIC, std::llround(share * kTimeLimitUs));
-  });
+  const Plan plan = planner.solve(input, make_share_timer(CLOCK_MONOTONIC, kTimeLimitUs));
   return evaluate_by_enumeration(network, plan.assignment);
 }
 

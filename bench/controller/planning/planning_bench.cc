@@ -133,9 +133,7 @@ void run_benchmark(const TestNetwork& base) {
   Planner planner(kOptions);
   const PlanInput input = make_plan_input(planner, base, kBudget);
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
-  const Plan cold = planner.solve(input, [](double share) {
-    return make_deadline_check(CLOCK_MONOTONIC, std::llround(share * kTimeLimitUs));
-  });
+  const Plan cold = planner.solve(input, make_share_timer(CLOCK_MONOTONIC, kTimeLimitUs));
   printf("%zu routers, cold plan: %.2f s, coverage %.4f / %.4f, peak utilization %.3f\n",
          base.topology.get_router_count(),
          convert_to_seconds(read_clock_us(CLOCK_MONOTONIC) - start_us),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cmath>
 #include <functional>
 
 #include "common/base/time.h"
@@ -10,6 +11,13 @@ namespace flowstitch {
 inline std::function<bool()> make_deadline_check(clockid_t clock, int64_t duration_us) {
   return [clock, end_us = read_clock_us(clock) + duration_us] {
     return read_clock_us(clock) >= end_us;
+  };
+}
+
+// The result makes a check for a share of `duration_us`, counted from its own call.
+inline auto make_share_timer(clockid_t clock, int64_t duration_us) {
+  return [=](double share) {
+    return make_deadline_check(clock, std::llround(share * static_cast<double>(duration_us)));
   };
 }
 

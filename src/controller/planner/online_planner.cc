@@ -142,7 +142,6 @@ PlanInput OnlinePlanner::make_steady_input(const ControlInput& input) const {
     capacity.record_budget -=
         std::min(kBudgetMarginDeviationCount * std::sqrt(capacity.record_budget),
                  kMaxBudgetMargin * capacity.record_budget);
-    if (capacity.mode == RouterMode::kFrozen) capacity.mode = RouterMode::kActive;
   }
   const RangesByContext ranges = index_ranges(get_graph(), input.current);
   for (const auto& [context, flow_count] : steady.loads) {

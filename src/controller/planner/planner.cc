@@ -8,6 +8,7 @@
 #include "controller/planner/evaluation.h"
 #include "controller/planner/level_plan.h"
 #include "controller/planner/objective.h"
+#include "controller/planner/overlap.h"
 #include "controller/planner/pattern_plan.h"
 #include "controller/planner/route_cache.h"
 #include "controller/planner/slice_layout.h"
@@ -40,6 +41,7 @@ struct Candidate {
 
 Candidate make_candidate(const PlanningProblem& problem, RangesByContext ranges,
                          std::vector<double> limiting_weights) {
+  restore_frozen_ranges(problem, ranges);
   PlanEvaluation evaluation = evaluate_ranges(problem, ranges);
   return {std::move(ranges), std::move(evaluation), std::move(limiting_weights)};
 }
@@ -167,7 +169,11 @@ Candidate find_best_candidate(const PlanningProblem& problem, const LevelPlan& l
   const SliceMasks start = round_to_slices(std::span(slices.ranges).first(conflicts->size()),
                                            problem.graph.get_threads());
   if (is_better(slices, best)) best = std::move(slices);
-  if (problem.is_expired()) return best;
+  // The simplex solver lays out all slices anew, so it cannot keep the ranges of frozen routers.
+  if (problem.is_expired() ||
+      std::ranges::count(problem.input.routers, RouterMode::kFrozen, &RouterCapacity::mode) > 0) {
+    return best;
+  }
   if (std::optional<PatternPlan> plan = solve_patterns(problem, clock, *conflicts, start)) {
     Candidate exact =
         make_candidate(problem, std::move(plan->ranges), std::move(plan->budget_prices));
@@ -186,14 +192,6 @@ Planner Planner::make_variant(double min_coverage_cap, bool allow_overlap) const
   variant.options_.min_coverage_cap = min_coverage_cap;
   variant.options_.allow_overlap = allow_overlap;
   return variant;
-}
-
-Plan Planner::solve(const PlanInput& input, const DeadlineCheck& is_half_expired,
-                    const DeadlineCheck& is_expired, const RangeAssignment& start) {
-  return solve(
-      input,
-      [&](double share) { return share <= 0.5 && is_half_expired ? is_half_expired : is_expired; },
-      start);
 }
 
 Plan Planner::solve(const PlanInput& input, const SolveTimer& start_timer,

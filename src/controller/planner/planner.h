@@ -103,11 +103,9 @@ class Planner {
 
   // Maximizes minimum path coverage, then total coverage, then surge headroom, within the budgets.
   // The search continues from `start`, a plan for a similar input, unless that is a level plan.
+  // Frozen routers keep their ranges of `start`.
   Plan solve(const PlanInput& input, const SolveTimer& start_timer = {},
              const RangeAssignment& start = {});
-  // For callers that have not moved to SolveTimer.
-  Plan solve(const PlanInput& input, const DeadlineCheck& is_half_expired,
-             const DeadlineCheck& is_expired, const RangeAssignment& start = {});
 
   // More time gives lower bounds. The bound of the total needs PlanInput::demands.
   CoverageBound compute_upper_bound(const PlanInput& input, const SolveTimer& start_timer = {});

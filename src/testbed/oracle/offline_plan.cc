@@ -91,9 +91,8 @@ class OfflineEpoch {
     const controller::PlanInput input =
         make_plan_input(planner, scenario_.build_topology(longest - periods.begin()), true_demands_,
                         scenario_.record_budgets);
-    const controller::DeadlineCheck is_expired =
-        make_deadline_check(CLOCK_THREAD_CPUTIME_ID, kFirstSolveLimitUs);
-    return planner.solve(input, is_expired, is_expired).evaluation.total_coverage;
+    return planner.solve(input, make_share_timer(CLOCK_THREAD_CPUTIME_ID, kFirstSolveLimitUs))
+        .evaluation.total_coverage;
   }
 
   // A lower bound: it assumes that a surge is detected and answered at once, and counts only what
@@ -136,10 +135,8 @@ class OfflineEpoch {
 
   void solve_plan(const Topology& topology, std::span<const Demand> demands) {
     const int64_t limit_us = plan_.assignment.empty() ? kFirstSolveLimitUs : kLaterSolveLimitUs;
-    plan_ =
-        planner_.solve(make_plan_input(planner_, topology, demands, scenario_.record_budgets),
-                       make_deadline_check(CLOCK_THREAD_CPUTIME_ID, limit_us / 2),
-                       make_deadline_check(CLOCK_THREAD_CPUTIME_ID, limit_us), plan_.assignment);
+    plan_ = planner_.solve(make_plan_input(planner_, topology, demands, scenario_.record_budgets),
+                           make_share_timer(CLOCK_THREAD_CPUTIME_ID, limit_us), plan_.assignment);
   }
 
   double count_missing_probes(TimeSpan span) const {
@@ -189,7 +186,12 @@ double estimate_needed_budget(const Topology& topology, std::span<const Demand> 
   const controller::PlanInput input = make_plan_input(
       planner, topology, demands, std::vector(ingress_counts.size(), ingress_budget));
   const controller::PlanEvaluation evaluation =
-      planner.solve(input, {}, [&] { return ++check_count > kMaxDeadlineCheckCount; }).evaluation;
+      planner
+          .solve(input,
+                 [&](double /*share*/) {
+                   return [&] { return ++check_count > kMaxDeadlineCheckCount; };
+                 })
+          .evaluation;
   const bool is_covered = evaluation.min_coverage >= controller::kFullCoverage;
   return ingress_budget * (is_covered ? evaluation.peak_utilization : 1);
 }

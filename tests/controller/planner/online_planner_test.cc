@@ -222,6 +222,36 @@ TEST(OnlinePlanner, ReachesBothFiguresOfTheOfflinePlanWithItAsTarget) {
   EXPECT_GT(actual.total_coverage, offline.evaluation.total_coverage - 0.01);
 }
 
+// A quarter of the routers is unreachable, and one of their neighbors has a surge.
+TEST(OnlinePlanner, BoundaryPlanAroundFrozenRoutersLeavesLittleForLaterSearches) {
+  for (uint32_t seed = 1; seed <= 4; ++seed) {
+    TestNetwork network = make_network({.site_count = 16, .chord_count = 6}, seed);
+    const RangeAssignment current = ReplanCase(network, 60'000).solve_offline();
+    for (Demand& demand : network.demands)
+      demand.flow_count *= demand.source == network.demands[0].source ? 14 : 1;
+    ReplanCase replan(network, 60'000);
+    replan.forecast = make_steady_forecast(replan.input);
+    for (size_t router = 1; router < replan.input.routers.size(); router += 4)
+      replan.input.routers[router].mode = RouterMode::kFrozen;
+    OnlinePlanner planner({}, replan.input.routers.size(), replan.input.edge_routers, {});
+    planner.set_topology(network.topology);
+    const PlanInput steady =
+        planner.make_steady_input({replan.input, replan.forecast, current, current});
+    const RangeAssignment target = Planner().solve(steady, {}, current).assignment;
+    // At full size, the decision has time for a small part of a sweep.
+    const AssessedPlan decided =
+        planner
+            .improve_plan({replan.input, replan.forecast, current, current, false, &target},
+                          [] { return [] { return true; }; })
+            .plan;
+    AssessedPlan later = decided;
+    for (int search = 0; search < 3; ++search) later = replan.improve_plan(later.assignment).plan;
+    EXPECT_GT(decided.assessment.evaluation.total_coverage,
+              later.assessment.evaluation.total_coverage - 0.03)
+        << "seed " << seed;
+  }
+}
+
 TEST(OnlinePlanner, RepairWithOverlapClosesTheGapsThatDisjointRangesMustLeave) {
   const TestNetwork network = make_network({.site_count = 24, .chord_count = 4}, 2);
   const RangeAssignment disjoint = Planner().solve(ReplanCase(network, 50'000).input).assignment;
