@@ -1,1 +1,2 @@
-add_module(MODULES common/protocol controller/config TEST_LIBRARIES control_model)
+add_module(MODULES common/protocol controller/config PACKAGES absl_btree absl_flat_hash_map
+           TEST_LIBRARIES control_model)

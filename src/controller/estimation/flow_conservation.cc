@@ -1,6 +1,6 @@
 #include "controller/estimation/flow_conservation.h"
 
-#include <unordered_map>
+#include <absl/container/flat_hash_map.h>
 
 namespace flowstitch::controller {
 namespace {
@@ -17,7 +17,7 @@ struct LinkRates {
 // `outward` is the hop toward the edge: `previous` for ingress links and `next` for egress links.
 void reconcile_direction(std::span<TrafficEstimate> traffic, RouterId Context::*outward,
                          RouterId Context::*inward) {
-  std::unordered_map<uint32_t, LinkRates> links;  // By outer and inner router.
+  absl::flat_hash_map<uint32_t, LinkRates> links;  // By outer and inner router.
   for (const TrafficEstimate& entry : traffic) {
     const Context& context = entry.context;
     links[pack_hops(context.*outward, context.router)].inner_rate += entry.new_flow_rate;
@@ -26,7 +26,8 @@ void reconcile_direction(std::span<TrafficEstimate> traffic, RouterId Context::*
     if (context.*outward == kNoRouter) rates.edge_rate += entry.new_flow_rate;
   }
   for (TrafficEstimate& entry : traffic) {
-    const LinkRates& rates = links[pack_hops(entry.context.*outward, entry.context.router)];
+    const Context& context = entry.context;
+    const LinkRates& rates = links[pack_hops(context.*outward, context.router)];
     if (rates.inner_rate > 0 && rates.edge_rate > kMinEdgeShare * rates.outer_rate) {
       // An idle link's inner_rate decays toward 0, so outer_rate / inner_rate could overflow.
       entry.new_flow_rate = entry.new_flow_rate / rates.inner_rate * rates.outer_rate;

@@ -176,7 +176,7 @@ void LoadEstimator::set_prior(std::span<const ContextLoad> loads) {
 
 void LoadEstimator::apply_route_change(std::span<const ContextLoad> before,
                                        std::span<const ContextLoad> after) {
-  const double active_flow_share = estimate_active_flow_share(list_traffic());
+  const double active_flow_share = estimate_active_flow_share(list_measured_traffic());
   join_by_context(before, after, [&](const ContextLoad& former, const ContextLoad& load) {
     const auto& [context, model_count] = load;
     if (std::abs(model_count - former.flow_count) <= kRerouteThreshold * former.flow_count) return;
@@ -203,7 +203,16 @@ void LoadEstimator::apply_route_change(std::span<const ContextLoad> before,
 }
 
 std::vector<TrafficEstimate> LoadEstimator::list_traffic() const {
+  std::vector<TrafficEstimate> traffic = list_measured_traffic();
+  reconcile_access_links(traffic);
+  return traffic;
+}
+
+std::vector<TrafficEstimate> LoadEstimator::list_measured_traffic() const {
+  size_t context_count = 0;
+  for (const RouterEstimate& router : routers_) context_count += router.contexts.size();
   std::vector<TrafficEstimate> traffic;
+  traffic.reserve(context_count);
   for (RouterId router = 0; router < routers_.size(); ++router) {
     const double phase = static_cast<double>(routers_[router].time_us % timing_.epoch_us) /
                          static_cast<double>(timing_.epoch_us);
@@ -226,7 +235,6 @@ std::vector<TrafficEstimate> LoadEstimator::list_traffic() const {
       traffic.push_back({key, rate, continued_count, unseen_count});
     }
   }
-  reconcile_access_links(traffic);
   return traffic;
 }
 

@@ -1,7 +1,8 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <array>
-#include <map>
 #include <optional>
 #include <span>
 #include <vector>
@@ -78,7 +79,7 @@ class LoadEstimator {
     int64_t start_us = 0;  // When this incarnation first saw traffic; 0 if unknown.
     bool has_traffic = false;
     bool has_estimates = false;                    // From the prior or from measurements.
-    std::map<uint32_t, ContextEstimate> contexts;  // By pack_hops().
+    absl::btree_map<uint32_t, ContextEstimate> contexts;  // By pack_hops().
   };
 
   // The time between two reports of one router.
@@ -89,6 +90,7 @@ class LoadEstimator {
     std::optional<double> inherited_share;
   };
 
+  std::vector<TrafficEstimate> list_measured_traffic() const;
   static void restart_router(RouterEstimate& router, uint64_t incarnation,
                              const pb::RouterLoad& load);
   void add_interval(RouterEstimate& router, const pb::RouterLoad& load) const;

@@ -1,6 +1,7 @@
 #include "controller/planner/overlap.h"
 
 #include <algorithm>
+#include <atomic>
 
 #include "common/base/hash_ranges.h"
 #include "controller/planner/parallel_passes.h"
@@ -28,6 +29,26 @@ bool are_ranges_ascending(const ContextGraph& graph, std::span<const HashRanges>
     return 0;
   };
   return std::ranges::max(map_target_groups(graph, count_descents)) == 0;
+}
+
+bool has_overlapping_slices(const ContextGraph& graph, std::span<const SliceMask> masks) {
+  std::atomic<bool> has_found = false;
+  map_target_groups(graph, [&](std::span<const RouterId> targets) {
+    SliceMasks downstream_masks(graph.get_vertex_count());
+    for (const RouterId target : targets) {
+      if (has_found) break;
+      std::ranges::fill(downstream_masks, SliceMask());
+      SliceMask overlap;
+      for (const ContextId id : graph.get_contexts_toward(target)) {
+        const ContextArc arc = graph.get_arc(id);
+        overlap |= masks[id] & downstream_masks[arc.head];
+        downstream_masks[arc.tail] |= masks[id] | downstream_masks[arc.head];
+      }
+      if (!overlap.is_empty()) has_found = true;
+    }
+    return 0;
+  });
+  return has_found;
 }
 
 }  // namespace
@@ -65,10 +86,7 @@ bool has_overlap(const ContextGraph& graph, const RangesByContext& ranges) {
   if (are_ranges_ascending(graph, routed_ranges)) return false;
   for (const SliceGroup& group : SliceGroup::list_groups(routed_ranges, graph.get_threads())) {
     const SliceMasks masks = group.compute_masks(routed_ranges, graph.get_threads());
-    const SliceMasks downstream = unite_path_masks(graph, masks, Direction::kDownstream);
-    for (ContextId id = 0; id < masks.size(); ++id) {
-      if (!(masks[id] & downstream[id]).is_empty()) return true;
-    }
+    if (has_overlapping_slices(graph, masks)) return true;
   }
   return false;
 }
