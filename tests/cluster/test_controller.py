@@ -1,5 +1,6 @@
 """Draining, key rotation, failover and fencing on real processes, with etcd."""
 
+import collections
 import os
 import signal
 import time
@@ -72,6 +73,30 @@ def test_fence_restores_coverage_while_router_is_down(tmp_path):
         assert min(missing_counts[:4]) > 0
         assert missing_counts[-2] == 0
         wait_until(lambda: get_controller_status(cluster)["versions"][-1]["cause"] == "return")
+
+
+def test_routers_that_were_cut_off_save_exactly_the_ranges_that_did_not_move(tmp_path):
+    options = ["--epochs", 12, "--epoch-seconds", 2, "--budget", 4000]
+    scenario_path = generate_scenario(tmp_path, *options)
+    edges = [f"edge{index}" for index in range(6)]
+    links = [f"core{core},{edge},1" for core in range(3) for edge in edges]
+    demands = [f"{source},{target},200" for source in edges for target in edges if source != target]
+    (tmp_path / "links.csv").write_text("\n".join(["source,target,weight", *links]))
+    (tmp_path / "demands.csv").write_text("\n".join(["source,target,flows", *demands]))
+    # The path from edge0 through core0 to edge1 can gain no other owner.
+    for router in ["core0", "edge0", "edge1"]:
+        append_table(
+            scenario_path, "event", at=1.0, kind="partition", node=f"router:{router}", duration=19.0
+        )
+    with start_cluster(scenario_path, tmp_path / "run") as cluster:
+        summary = cluster.wait_for_summary()
+        assert summary["violations"] == []
+        assert summary["worst_missing_flow_share"] == 0
+        fence = next(row for row in list_versions(cluster) if row["cause"] == "fence")
+        assert "core0" in fence["fenced_routers"]
+        records = [row for row in cluster.read_dump("records") if row["router"] == "core0"]
+        counts = collections.Counter(row["epoch"] - cluster.first_epoch for row in records)
+        assert 0 < counts[8] < 0.8 * counts[1]
 
 
 def test_shard_without_a_quorum_delays_no_version_and_later_lists_each(tmp_path):

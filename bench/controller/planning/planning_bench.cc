@@ -122,7 +122,7 @@ void time_events(const TestNetwork& base, Planner& offline, const Plan& current)
     timer.time_call("link: all calls", [&] {
       timer.time_call("link: routes", [&] { planner.set_topology(network.topology); });
       timer.time_call("link: assess", [&] { planner.assess_current_plan(failure); });
-      timer.time_call("link: repair", [&] { repair = planner.remove_overlaps(failure); });
+      timer.time_call("link: repair", [&] { repair.plan = planner.remove_overlaps(failure); });
     });
     print_repair("link failure", network, repair, checks_paths);
   }

@@ -30,6 +30,24 @@ double compute_appeared_share(double duration);
 // Flows in a whole epoch at the present rates.
 std::vector<ContextLoad> list_loads(std::span<const TrafficEstimate> traffic);
 
+struct CumulativeCounts {
+  uint64_t flow_count = 0;
+  uint64_t new_flow_count = 0;
+};
+
+struct ContextEstimate {
+  CumulativeCounts reported;
+  CumulativeCounts processed;  // As reported at RouterEstimate::time_us.
+  RateFilter new_flows;
+  std::array<float, 3> earlier_rates{};  // Those of new_flows before each of the last reports.
+  double continued_count = 0;            // Expected in an epoch.
+  double open_continued_count = 0;       // Seen so far in the open epoch.
+  // Flows in progress that the router has not seen, after a reroute or a restart. It will report
+  // them as new ones, in bursts.
+  double inherited_count = 0;
+  int64_t rerouted_us = 0;  // By the router's clock.
+};
+
 // Turns the routers' cumulative counts into flows per epoch on each context.
 //
 // An epoch's flows are new ones, which arrive at a steady rate, and continued ones, most of which
@@ -56,29 +74,12 @@ class LoadEstimator {
   std::vector<TrafficEstimate> list_traffic() const;
 
  private:
-  struct CumulativeCounts {
-    uint64_t flow_count = 0;
-    uint64_t new_flow_count = 0;
-  };
-
-  struct ContextEstimate {
-    CumulativeCounts reported;
-    CumulativeCounts processed;  // As reported at RouterEstimate::time_us.
-    RateFilter new_flows;
-    std::array<float, 3> earlier_rates{};  // Those of new_flows before each of the last reports.
-    double continued_count = 0;            // Expected in an epoch.
-    double open_continued_count = 0;       // Seen so far in the open epoch.
-    // Flows in progress that the router has not seen, after a reroute or a restart. It will report
-    // them as new ones, in bursts.
-    double inherited_count = 0;
-    int64_t rerouted_us = 0;  // By the router's clock.
-  };
   struct RouterEstimate {
     std::optional<uint64_t> incarnation;
     int64_t time_us = 0;
     int64_t start_us = 0;  // When this incarnation first saw traffic; 0 if unknown.
     bool has_traffic = false;
-    bool has_estimates = false;                    // From the prior or from measurements.
+    bool has_estimates = false;                           // From the prior or from measurements.
     absl::btree_map<uint32_t, ContextEstimate> contexts;  // By pack_hops().
   };
 

@@ -1,5 +1,7 @@
 #include "controller/node/background_solver.h"
 
+#include <absl/cleanup/cleanup.h>
+
 #include <cmath>
 #include <utility>
 
@@ -17,8 +19,18 @@ BackgroundSolver::BackgroundSolver(const PlannerOptions& options, TaskExecutor& 
 
 DeadlineCheck BackgroundSolver::start_deadline(int64_t duration_us) const {
   return [this, is_expired = start_deadline_ ? start_deadline_(duration_us) : DeadlineCheck()] {
+    has_urgent_task_.wait(true);
     return is_cancelled_ || (is_expired && is_expired());
   };
+}
+
+void BackgroundSolver::run_urgent_task(const std::function<void()>& task) {
+  has_urgent_task_ = true;
+  const absl::Cleanup resume_solver = [this] {
+    has_urgent_task_ = false;
+    has_urgent_task_.notify_all();
+  };
+  task();
 }
 
 SolveTimer BackgroundSolver::make_timer(int64_t duration_us) const {
@@ -43,7 +55,8 @@ void BackgroundSolver::start_solve(SolveRequest request) {
             convert_to_seconds(input->duration_us), plan->evaluation.min_coverage,
             plan->evaluation.total_coverage);
         result_ = {plan, &plan->assignment};
-        if (input->compares_alternatives) start_alternatives(input, plan);
+        if (input->compares_alternatives && take_due_comparison(*plan))
+          start_alternatives(input, plan);
       });
 }
 
@@ -55,6 +68,17 @@ void BackgroundSolver::start_budget_advice(PlanInput network, int64_t duration_u
             Planner(options_).compute_full_coverage_budgets(network, start_deadline(duration_us));
       },
       [this, budgets](int64_t /*now_us*/) { needed_budgets_ = std::move(*budgets); });
+}
+
+// The alternatives only inform the operator, and take a third of the solver's time.
+bool BackgroundSolver::take_due_comparison(const Plan& plan) {
+  constexpr int kMaxSkippedComparisonCount = 15;
+  constexpr double kMaxCoverageChange = 0.02;
+  const bool is_due =
+      !alternatives_ || ++skipped_comparison_count_ > kMaxSkippedComparisonCount ||
+      std::abs(plan.evaluation.total_coverage - alternatives_->total_coverage) > kMaxCoverageChange;
+  if (is_due) skipped_comparison_count_ = 0;
+  return is_due;
 }
 
 void BackgroundSolver::start_alternatives(std::shared_ptr<const SolveRequest> request,

@@ -162,8 +162,12 @@ void Controller::start_planning(int64_t now_us) {
   const auto result = std::make_shared<PlanResult>();
   planner_executor_.submit_task(
       [this, now_us, routes = routes_, samples = std::exchange(samples_, {}), proposal, result] {
-        replanner_.add_observations(now_us, routes, samples);
-        if (proposal) *result = replanner_.update_plan(proposal->request);
+        const auto update_plan = [&] {
+          replanner_.add_observations(now_us, routes, samples);
+          if (proposal) *result = replanner_.update_plan(proposal->request);
+        };
+        proposal && proposal->request.needs_version ? solver_.run_urgent_task(update_plan)
+                                                    : update_plan();
         if (!result->tables && !result->has_deferred_search && !has_newer_routes_) {
           replanner_.maintain_model(now_us);
         }

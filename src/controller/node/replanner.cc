@@ -199,8 +199,15 @@ Forecast Replanner::make_forecast(const PlanRequest& request,
 SolveRequest Replanner::make_solve_request(const PlanRequest& request, const ControlInput& input,
                                            SolveSchedule::DueStep due) const {
   const bool is_last_solve = due.step == SolveSchedule::Step::kShortSolve;
-  return {planner_.make_steady_input(input), request.target ? *request.target : input.current,
-          due.duration_us,
+  RangeAssignment start;
+  join_by_context(
+      std::span(request.target ? *request.target : input.current), std::span(input.current),
+      [&](const ContextRanges& target, const ContextRanges& current) {
+        const bool is_frozen = request.modes[target.context.router] == RouterMode::kFrozen;
+        const ContextRanges& entry = is_frozen ? current : target;
+        if (!entry.ranges.empty()) start.push_back(entry);
+      });
+  return {planner_.make_steady_input(input), std::move(start), due.duration_us,
           /*compares_alternatives=*/is_last_solve};
 }
 
@@ -218,6 +225,7 @@ void Replanner::maintain_model(int64_t now_us) {
 // A new leader takes what the plan was chosen for from its version, and so searches no sooner than
 // its predecessor would have.
 void Replanner::adopt_plan(const PlanRequest& request, std::span<const TrafficEstimate> traffic) {
+  schedule_.skip_past_decision(request.now_us, request.delivery_us);
   const PlanInput network = make_network(request, traffic);
   const RangeAssignment& assignment = held_ranges_.get_assignment(request.current);
   PlanAssessment plan = planner_.assess_current_plan(
@@ -386,7 +394,7 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, ControlInput& inpu
   PlanImprovement improvement =
       needs_search
           ? planner_.improve_plan(input, [&] { return start_stage(is_decision_due, is_preempted); })
-          : planner_.remove_overlaps(input);
+          : PlanImprovement{planner_.remove_overlaps(input), current};
   current = improvement.current;
   if (needs_search) last_fit_us_ = request.now_us;
   if (is_preempted && is_preempted()) return {.evaluation = std::move(current.evaluation)};

@@ -22,6 +22,11 @@ int64_t compute_decision_us(const Timing& timing, int64_t now_us, int64_t delive
   return timing.get_end_us(timing.get_epoch(now_us)) - std::min(lead_us, timing.epoch_us / 2);
 }
 
+void SolveSchedule::skip_past_decision(int64_t now_us, int64_t delivery_us) {
+  if (now_us >= compute_decision_us(timing_, now_us, delivery_us))
+    take_due_step(now_us, delivery_us);
+}
+
 SolveSchedule::DueStep SolveSchedule::take_due_step(int64_t now_us, int64_t delivery_us) {
   const Epoch epoch = timing_.get_epoch(now_us);
   if (std::exchange(epoch_, epoch) != epoch) last_step_ = Step::kNone;

@@ -21,6 +21,8 @@ class SolveSchedule {
 
   // Returns each step at most once per epoch, and skips the steps whose time has passed.
   DueStep take_due_step(int64_t now_us, int64_t delivery_us);
+  // For a new leader, which has no solve's result to decide on.
+  void skip_past_decision(int64_t now_us, int64_t delivery_us);
 
  private:
   Timing timing_;

@@ -1,5 +1,7 @@
 #include "controller/planner/online_planner.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 #include <cmath>
 #include <utility>
@@ -9,6 +11,7 @@
 #include "controller/planner/input_checks.h"
 #include "controller/planner/level_plan.h"
 #include "controller/planner/overlap.h"
+#include "controller/planner/parallel_passes.h"
 #include "controller/planner/slice_search.h"
 
 namespace flowstitch::controller {
@@ -37,6 +40,14 @@ void scale_budgets_by_certainty(std::span<const RouterId> edge_routers, PlanInpu
   }
 }
 
+uint64_t compute_digest(const ContextGraph& graph, const RangesByContext& ranges) {
+  std::vector<uint64_t> digests(graph.get_routed_count());
+  visit_indexes(graph.get_threads(), digests.size(), [&](size_t id) {
+    digests[id] = XXH3_64bits(ranges[id].data(), ranges[id].size() * sizeof(HashRange));
+  });
+  return XXH3_64bits(digests.data(), digests.size() * sizeof(uint64_t));
+}
+
 }  // namespace
 
 // Keeps the cheapest valid plan of those that it is given.
@@ -44,15 +55,17 @@ class OnlinePlanner::PlanSelection {
  public:
   explicit PlanSelection(const ControlObjective& objective) : objective_(&objective) {}
 
-  void add_ranges(RangesByContext ranges) {
+  // Returns false if `ranges` are not valid.
+  bool add_ranges(RangesByContext ranges) {
     const PlanningProblem& problem = objective_->get_problem();
     restore_frozen_ranges(problem, ranges);
-    PlanAssessment assessment =
-        objective_->assess_ranges(ranges, has_overlap(problem.graph, ranges));
-    if (assessment.needs_repair) return;
-    if (has_plan() && assessment.cost >= assessment_.cost) return;
+    const bool is_overlapping = has_overlap(problem.graph, ranges);
+    if (is_overlapping && !problem.options.allow_overlap) return false;
+    PlanAssessment assessment = objective_->assess_ranges(ranges, is_overlapping);
+    if (has_plan() && assessment.cost >= assessment_.cost) return true;
     ranges_ = std::move(ranges);
     assessment_ = std::move(assessment);
+    return true;
   }
 
   void add_levels(OrderScope scope, const std::optional<VertexLevels>& current,
@@ -107,7 +120,7 @@ OnlinePlanner::OnlinePlanner(const PlannerOptions& options, size_t router_count,
 void OnlinePlanner::set_topology(const Topology& topology) {
   if (!model_counts_.empty() && topology.links == get_graph().get_links()) return;
   routes_.get_graph(topology, {edge_routers_, edge_routers_});
-  checked_ranges_.clear();
+  checked_digest_.reset();
   update_model();
 }
 
@@ -166,8 +179,8 @@ PlanAssessment OnlinePlanner::assess_current_plan(const ControlInput& input) {
 
 PlanAssessment OnlinePlanner::assess_current_ranges(const ControlObjective& objective) {
   const RangesByContext& ranges = objective.get_problem().current_ranges;
-  if (ranges != checked_ranges_) {
-    checked_ranges_ = ranges;
+  if (const uint64_t digest = compute_digest(get_graph(), ranges);
+      std::exchange(checked_digest_, digest) != digest) {
     are_checked_ranges_overlapping_ = has_overlap(get_graph(), ranges);
   }
   return objective.assess_ranges(ranges, are_checked_ranges_overlapping_);
@@ -180,20 +193,23 @@ void OnlinePlanner::add_search_result(const RangesByContext& start, const StageT
       search_slices(selection.get_objective(), routes_, start, ++solve_count_, start_stage()));
 }
 
-PlanImprovement OnlinePlanner::remove_overlaps(const ControlInput& input) {
+// Both solvers make their start valid even after the deadline.
+RangesByContext OnlinePlanner::remove_slice_overlaps(const ControlObjective& objective,
+                                                     const RangesByContext& start) {
+  return search_slices(objective, routes_, start, /*seed=*/0, [] { return true; });
+}
+
+AssessedPlan OnlinePlanner::remove_overlaps(const ControlInput& input) {
   check_plan_input(input.network);
   const PlanningProblem problem(get_graph(), input.network, input.current, options_, {});
   const ControlObjective objective(problem, input.forecast, input.held, model_counts_, paths_);
-  // Both solvers make their start valid even after the deadline.
-  const DeadlineCheck is_expired = [] { return true; };
   PlanSelection selection(objective);
   const std::optional<VertexLevels> levels = infer_levels(problem);
-  selection.add_ranges(
-      search_slices(objective, routes_, problem.current_ranges, /*seed=*/0, is_expired));
+  selection.add_ranges(remove_slice_overlaps(objective, problem.current_ranges));
   if (levels || !selection.has_plan()) {
-    selection.add_levels(OrderScope::kRouted, levels, is_expired);
+    selection.add_levels(OrderScope::kRouted, levels, [] { return true; });
   }
-  return {selection.build_plan(), assess_current_ranges(objective)};
+  return selection.build_plan();
 }
 
 PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
@@ -221,7 +237,9 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
     RangesByContext target = index_ranges(get_graph(), *input.target);
     add_search_result(target, start_stage, selection);
     clear_excluded_ranges(problem, target);
-    selection.add_ranges(std::move(target));
+    // A short search fills the target's gaps and has no time left to undo the overflow of that.
+    if (!selection.add_ranges(target))
+      selection.add_ranges(remove_slice_overlaps(objective, target));
   } else if (!are_levels_sufficient) {
     PlanSelection extended = selection;
     const bool is_current_cheapest = improvement.current.cost <= selection.get_cost();

@@ -59,7 +59,7 @@ class OnlinePlanner {
   // current plan.
   PlanImprovement improve_plan(const ControlInput& input, const StageTimer& start_stage);
   // Like improve_plan, but it changes only what removes the overlaps and fills the resulting gaps.
-  PlanImprovement remove_overlaps(const ControlInput& input);
+  AssessedPlan remove_overlaps(const ControlInput& input);
 
   const ContextGraph& get_graph() const { return routes_.get_latest_graph(); }
   const PlannerOptions& get_options() const { return options_; }
@@ -69,6 +69,8 @@ class OnlinePlanner {
 
   void update_model();
   PlanAssessment assess_current_ranges(const ControlObjective& objective);
+  RangesByContext remove_slice_overlaps(const ControlObjective& objective,
+                                        const RangesByContext& start);
   void add_search_result(const RangesByContext& start, const StageTimer& start_stage,
                          PlanSelection& selection);
 
@@ -78,8 +80,9 @@ class OnlinePlanner {
   TrafficMatrix matrix_;
   std::vector<double> model_counts_;
   PathSample paths_;
-  // The current ranges of the last call, unless the routes have changed, and whether they overlap.
-  RangesByContext checked_ranges_;
+  // Of the current ranges of the last call, unless the routes have changed, and whether they
+  // overlap.
+  std::optional<uint64_t> checked_digest_;
   bool are_checked_ranges_overlapping_ = false;
   uint32_t solve_count_ = 0;
 };

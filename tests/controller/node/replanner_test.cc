@@ -51,6 +51,26 @@ TEST(Replanner, ContinuesTheSearchAfterABoundaryPlanOnlyIfItsTargetWasForOtherRo
   EXPECT_TRUE(is_boundary_plan_repaired(/*has_route_update=*/true));
 }
 
+TEST(Replanner, NewLeaderRepeatsNoDecisionForTheBoundary) {
+  const TestNetwork network = make_network({.site_count = 6, .chord_count = 1}, 2);
+  const size_t router_count = network.topology.get_router_count();
+  const ControllerConfig config{.topology = network.topology,
+                                .record_budgets = std::vector<uint32_t>(router_count, 1'000'000),
+                                .edge_routers = list_edge_routers(network.demands),
+                                .demands = network.demands};
+  Replanner replanner(config, {});
+  replanner.add_observations(0, std::make_shared<const Routes>(Routes{config.topology}), {});
+  PlanRequest request{.modes = std::vector(router_count, RouterMode::kActive),
+                      .may_keep_ranges = true};
+  request.current = encode_version({}, replanner.update_plan(request).tables.value());
+  request.versions = {request.current};
+  request.term = 1;
+  request.now_us = compute_decision_us(config.timing, config.timing.get_start_us(10), 0) + 1;
+  EXPECT_FALSE(replanner.update_plan(request).is_for_boundary);
+  request.now_us += config.timing.epoch_us;
+  EXPECT_TRUE(replanner.update_plan(request).is_for_boundary);
+}
+
 // Both plans are lossless and load the tables equally, so the level plan saves nothing by itself.
 bool is_lossless_plan_replaced_at_boundary(bool is_pattern_plan) {
   const TestNetwork network = make_network({.site_count = 6, .chord_count = 1}, 2);

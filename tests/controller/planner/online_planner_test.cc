@@ -222,6 +222,29 @@ TEST(OnlinePlanner, ReachesBothFiguresOfTheOfflinePlanWithItAsTarget) {
   EXPECT_GT(actual.total_coverage, offline.evaluation.total_coverage - 0.01);
 }
 
+TEST(OnlinePlanner, ShortSearchIsNoWorseThanATargetForFormerRoutesWithoutItsOverlaps) {
+  const TestNetwork network = make_network({.site_count = 24, .chord_count = 8}, 2);
+  const Plan offline = Planner().solve(ReplanCase(network, 30'000).input);
+  for (size_t link_index = 0; link_index < 8; ++link_index) {
+    ReplanCase replan(fail_link(network, 7 * link_index), 30'000);
+    replan.forecast = make_steady_forecast(replan.input);
+    OnlinePlanner planner({}, replan.input.routers.size(), replan.input.edge_routers,
+                          replan.network.demands);
+    planner.set_topology(replan.network.topology);
+    const RangeAssignment current = planner.plan_unknown_traffic(replan.input);
+    const ControlInput input{replan.input, replan.forecast, current,
+                             current,      false,           &offline.assignment};
+    const auto start_stage = [] {
+      return [check_count = 0]() mutable { return ++check_count > 1; };
+    };
+    const double cost = planner.improve_plan(input, start_stage).plan.assessment.cost;
+    const double repaired_cost =
+        planner.remove_overlaps({replan.input, replan.forecast, offline.assignment, current})
+            .assessment.cost;
+    EXPECT_LE(cost, repaired_cost + 0.01) << "link " << link_index;
+  }
+}
+
 // A quarter of the routers is unreachable, and one of their neighbors has a surge.
 TEST(OnlinePlanner, BoundaryPlanAroundFrozenRoutersLeavesLittleForLaterSearches) {
   for (uint32_t seed = 1; seed <= 4; ++seed) {
@@ -272,7 +295,7 @@ TEST(OnlinePlanner, RemovesAnOverlapEvenIfItsOwnersAreUnreachable) {
   const ControlInput reachable{replan.input, replan.forecast, current, current};
   EXPECT_TRUE(planner.assess_current_plan(reachable).needs_repair);
   const PlanEvaluation repaired =
-      evaluate_by_enumeration(replan.network, planner.remove_overlaps(reachable).plan.assignment);
+      evaluate_by_enumeration(replan.network, planner.remove_overlaps(reachable).assignment);
   EXPECT_FALSE(repaired.has_overlap);
   EXPECT_EQ(repaired.min_coverage, 1);
 
@@ -280,7 +303,7 @@ TEST(OnlinePlanner, RemovesAnOverlapEvenIfItsOwnersAreUnreachable) {
     replan.input.routers[router].mode = RouterMode::kFrozen;
     const ControlInput frozen{replan.input, replan.forecast, current, current};
     EXPECT_TRUE(planner.assess_current_plan(frozen).needs_repair);
-    const RangeAssignment plan = planner.remove_overlaps(frozen).plan.assignment;
+    const RangeAssignment plan = planner.remove_overlaps(frozen).assignment;
     EXPECT_FALSE(evaluate_by_enumeration(replan.network, plan).has_overlap);
     EXPECT_EQ(evaluate_by_enumeration(replan.network, plan).min_coverage, 1);
     EXPECT_EQ(select_router_ranges(plan, router), select_router_ranges(current, router));

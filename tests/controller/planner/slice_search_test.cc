@@ -118,8 +118,7 @@ TEST(SliceSearch, RemovalOfOverlapsChangesOnlyTheHashesThatOverlap) {
     OnlinePlanner online({}, input.routers.size(), input.edge_routers, network.demands);
     online.set_topology(network.topology);
     const RangeAssignment repaired =
-        online.remove_overlaps({input, make_steady_forecast(input), current, current})
-            .plan.assignment;
+        online.remove_overlaps({input, make_steady_forecast(input), current, current}).assignment;
     EXPECT_FALSE(evaluate_by_enumeration(network, repaired).has_overlap);
     std::map<Context, HashRanges> after = index_by_context(repaired);
     HashRanges overlapping;
