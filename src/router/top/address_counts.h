@@ -18,7 +18,7 @@ struct AddressKey {
 
 // The packets from or to one address. The votes are lower bounds on the packets with their value.
 struct AddressCounts {
-  static constexpr size_t kPortSlotCount = 4;
+  static constexpr size_t kPortSlotCount = 8;
 
   // `new_flow_count` is the number of new flows for which the packet stands.
   [[gnu::always_inline]] void add_packet(const ParsedPacket& packet, float new_flow_count) {
@@ -35,7 +35,7 @@ struct AddressCounts {
   // By TopField: the Boyer-Moore majority vote. A value with the share s has at least 2s - 1.
   std::array<int32_t, 4> field_values;
   std::array<int32_t, 4> field_votes;
-  // The Misra-Gries summary of the input ports. A port lacks at most a fifth of all packets, and
+  // The Misra-Gries summary of the input ports. A port lacks at most a ninth of all packets, and
   // none if there are at most kPortSlotCount.
   std::array<uint32_t, kPortSlotCount> port_votes;
   std::array<PortIndex, kPortSlotCount> ports;
@@ -52,7 +52,8 @@ struct AddressCounts {
   }
 
   [[gnu::always_inline]] void vote_for_port(PortIndex port) {
-    for (size_t slot = 0; slot < kPortSlotCount; ++slot) {
+    for (size_t probe = 0; probe < kPortSlotCount; ++probe) {
+      const size_t slot = (port + probe) % kPortSlotCount;
       if (ports[slot] != port && port_votes[slot] != 0) continue;
       ports[slot] = port;
       ++port_votes[slot];

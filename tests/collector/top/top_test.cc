@@ -54,7 +54,11 @@ struct WatermarkSource final : router::PacketSource {
   }
   int64_t get_watermark_us() const override { return watermark_us; }
   std::vector<router::CaptureDrop> take_drops() override { return {}; }
-  std::vector<std::string> get_port_names() const override { return {"", "a", "b", "c"}; }
+  std::vector<std::string> get_port_names() const override {
+    std::vector<std::string> names = {""};
+    for (char letter = 'a'; letter <= 'z'; ++letter) names.emplace_back(1, letter);
+    return names;
+  }
 
   int64_t watermark_us = 0;
 };
@@ -175,6 +179,27 @@ TEST_F(TopTest, FirstRequestAddsUpEarlierWindowsOfAllRouters) {
   EXPECT_EQ(request_summary({.min_rates = {240}}).rows.size(), 1);
   EXPECT_EQ(request_summary({.min_rates = {241}}).rows.size(), 0);
   EXPECT_EQ(request_summary({.min_rates = {240, 1e6}}).rows.size(), 2);
+}
+
+TEST_F(TopTest, HeavyPortsAreNamedAmongManyAndNeverTooHigh) {
+  add_routers(1);
+  std::map<std::string, double> true_rates;
+  for (int index = 0; index < 9000; ++index) {
+    ParsedPacket packet = make_packet(1, kVictim);
+    packet.input_port = index % 3 == 0 ? 1 : index % 3 == 1 ? 9 : 10 + random() % 17;
+    true_rates[std::string(1, static_cast<char>('a' + packet.input_port - 1))] += 4;
+    add_packet(0, packet);
+  }
+  finish_windows();
+  const TopSummary summary = request_summary();
+  int heavy_count = 0;
+  for (const auto& [router, port, rate] : summary.rows.at(0).ingress) {
+    if (port.empty()) continue;
+    EXPECT_LE(rate, true_rates.at(port));
+    EXPECT_GE(rate, true_rates.at(port) - 4 * 9000 / 9.0);
+    heavy_count += port == "a" || port == "i";
+  }
+  EXPECT_EQ(heavy_count, 2);
 }
 
 TEST_F(TopTest, PrefixesSelectAddressesOfTheirIpVersion) {
