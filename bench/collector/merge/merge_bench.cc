@@ -110,6 +110,14 @@ MergeInput omit_objects(const MergeInput& input, const std::vector<ObjectKind>& 
   return {snapshot, input.previous_snapshot};
 }
 
+// Omits the objects of every eighth router.
+MergeInput omit_last_routers(const MergeInput& input) {
+  const auto snapshot = std::make_shared<EpochSnapshot>(*input.snapshot);
+  std::erase_if(snapshot->objects,
+                [](const StoredObject& object) { return object.id.source % 8 == 7; });
+  return {snapshot, input.previous_snapshot};
+}
+
 void measure_stage(const char* name, const std::function<void()>& run_stage) {
   const int64_t start_cpu_us = read_clock_us(CLOCK_PROCESS_CPUTIME_ID);
   const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
@@ -130,7 +138,12 @@ uint64_t measure_merges(const MergeInput& input, const Timing& timing) {
     merger.decode_objects({input.previous_snapshot});
     const MergeInput early = omit_objects(input, {ObjectKind::kBatch, ObjectKind::kManifest});
     measure_stage("decoding on arrival", [&] { merger.decode_objects(early); });
-    measure_stage("the merge after that", [&] { merger.merge_objects(early, {}); });
+    EpochMerger at_once(input.get_epoch(), timing, options);
+    at_once.share_keys(merger);
+    measure_stage("a merge of all keys", [&] { at_once.merge_objects(early, {}); });
+    measure_stage("an early merge of seven eighths",
+                  [&] { merger.merge_objects(omit_last_routers(early), {}); });
+    measure_stage("the last eighth", [&] { merger.merge_objects(early, {}); });
     const MergeInput later = omit_objects(input, {ObjectKind::kManifest});
     measure_stage("a late router's batches", [&] { merger.merge_objects(later, {}); });
     std::string overlay;

@@ -1,3 +1,3 @@
 add_module(MODULES collector/delivery collector/history collector/pipeline collector/runs
-           PACKAGES libxxhash absl_flat_hash_map absl_inlined_vector
+           PACKAGES libxxhash absl_btree absl_flat_hash_map absl_inlined_vector
            TEST_MODULES common/config router/sampling)

@@ -124,7 +124,11 @@ uint16_t EpochMerger::get_shard(const MergeInput& input) const {
 }
 
 bool EpochMerger::has_named_batches(const MergeInput& input) const {
-  return !input.get_batches().empty() &&
+  const auto is_decoded = [&](const StoredObject& object) {
+    return manifests_.contains(object.id);
+  };
+  return !input.get_batches().empty() && keys_.contains(input.get_batches()[0].id) &&
+         std::ranges::all_of(input.get_manifests(), is_decoded) &&
          std::ranges::all_of(list_manifests(input), [&](const auto& manifest) {
            return has_all_batches(manifest.first, *manifest.second, input.get_batches(),
                                   get_shard(input));

@@ -1,6 +1,8 @@
 // See docs/internals/merge.md#stages.
 #pragma once
 
+#include <absl/container/btree_map.h>
+
 #include <map>
 #include <memory>
 #include <optional>
@@ -31,7 +33,8 @@ class EpochMerger {
   void share_keys(const EpochMerger& other);
   // Decodes the objects that it has not seen, ahead of merge_objects.
   void decode_objects(const MergeInput& input);
-  // Whether `input` has each batch of its shard that a manifest names. Call decode_objects first.
+  // Whether the manifests of `input` are decoded, and it has each batch of its shard that they
+  // name.
   bool has_named_batches(const MergeInput& input) const;
   // Returns the content of the epoch's overlay file, which depends on no earlier call.
   // `may_share_path` must be thread-safe, and is used only if input.is_legacy().
@@ -65,7 +68,8 @@ class EpochMerger {
   const Epoch epoch_;
   const Timing timing_;
   const MergeOptions options_;
-  std::map<ObjectId, std::shared_ptr<const BatchKeys>> keys_;  // Also of the previous epoch.
+  // Also of the previous epoch. Each group of arrivals looks up all batches.
+  absl::btree_map<ObjectId, std::shared_ptr<const BatchKeys>> keys_;
   std::map<ObjectId, std::optional<pb::Manifest>> manifests_;  // Results of decode_merged_fields.
   std::optional<Result> result_;
 };

@@ -14,8 +14,10 @@ constexpr size_t kMaxMergeThreadCount = 8;
 constexpr int kMergeNiceIncrement = 8;
 constexpr size_t kEpochsPerRead = 64;
 constexpr const char* kOverlayFileName = "merge.overlay";
-// Each thread frees its buffers into another arena, so free memory would grow without a limit.
-constexpr size_t kMaxFreeHeapBytes = size_t{768} << 20;
+constexpr size_t kAwaitedPerMissingManifest = 8;
+// Each thread frees its buffers into another arena, so free memory would grow without a limit. It
+// may reach this or the size of two epochs, because the next close would fault it in again.
+constexpr size_t kMinRetainedHeapBytes = size_t{768} << 20;
 // The page faults of a smaller merge take a few milliseconds, which is not worth keeping every
 // query's freed buffers for. See journal/soak.md.
 constexpr size_t kMinLargeEpochBytes = size_t{4} << 20;
@@ -30,7 +32,7 @@ size_t adapt_heap_to_epoch(const MergeInput& input, uint64_t memory_limit_bytes)
     return 0;
   }
   retain_freed_memory();
-  return kMaxFreeHeapBytes;
+  return std::max(kMinRetainedHeapBytes, batch_bytes);
 }
 
 }  // namespace
@@ -114,23 +116,38 @@ MergeInput MergeService::read_local_input(Epoch epoch) {
   return {store_.read_local(epoch), store_.read_local(epoch - 1)};
 }
 
-bool MergeService::decode_arrivals(const MergeInput& input) {
+// The last routers leave the cores idle for about as long as a merge takes. So one starts whenever
+// most of the awaited manifests have arrived, and the final merge has little left to do.
+void MergeService::decode_arrivals(const MergeInput& input) {
+  const size_t expected_count = get_objects(input.previous_snapshot, ObjectKind::kManifest).size();
+  const size_t missing_count =
+      expected_count - std::min(input.get_manifests().size(), expected_count);
   const std::lock_guard lock(merge_mutex_);
-  arriving_epoch_ = input.get_epoch();
-  bool has_all_batches = true;
-  if (fits_memory(input)) {
-    run_merger(input, [&](EpochMerger& merger) {
-      merger.decode_objects(input);
-      has_all_batches = merger.has_named_batches(input);
-    });
-  }
-  return has_all_batches;
+  if (std::exchange(arriving_epoch_, input.get_epoch()) != input.get_epoch())
+    awaited_manifest_count_ = expected_count;
+  if (!fits_memory(input)) return;
+  run_merger(input, [&](EpochMerger& merger) {
+    merger.decode_objects(input);
+    if (missing_count == 0 ||
+        missing_count > awaited_manifest_count_ / kAwaitedPerMissingManifest || input.is_legacy()) {
+      return;
+    }
+    awaited_manifest_count_ = missing_count;
+    merger.merge_objects(input, {});
+  });
+}
+
+bool MergeService::has_named_batches(const MergeInput& input) {
+  const std::lock_guard lock(merge_mutex_);
+  const auto merger = mergers_.find(input.get_epoch());
+  return merger != mergers_.end() && merger->second.has_named_batches(input);
 }
 
 void MergeService::prepare_epoch(const MergeInput& input) {
   const MergedEpochPointer merged = find_or_merge_epoch(input);
-  if (merged->get_overlay().data() == get_unsaved_overlay(input.get_epoch()).data())
-    save_overlay(input.get_epoch(), merged->get_overlay());
+  if (merged->get_overlay().data() != get_unsaved_overlay(input.get_epoch()).data()) return;
+  save_overlay(input.get_epoch(), merged->get_overlay());
+  trim_heap(adapt_heap_to_epoch(input, options_.memory_limit_bytes));
 }
 
 MergedEpochPointer MergeService::open_overlay(const MergeInput& input, const SharedBytes& overlay) {
@@ -188,9 +205,12 @@ MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& stored_in
     unsaved_overlay_ = overlay;
   }
   handle_merge_(epoch);
-  if (epoch != arriving_epoch_) save_overlay(epoch, overlay);
+  limit_mergers();
+  if (epoch != arriving_epoch_) {
+    save_overlay(epoch, overlay);
+    trim_heap(max_free_heap_bytes);
+  }
   lock.unlock();
-  trim_heap(max_free_heap_bytes);
   // The mapped file is preferred, because a caller may hold many epochs at once.
   const MergedEpochPointer saved = find_merged_epoch(input);
   return saved ? saved : open_overlay(input, overlay);
@@ -203,16 +223,15 @@ bool MergeService::fits_memory(const MergeInput& input) const {
 
 EpochMerger& MergeService::get_merger(Epoch epoch) {
   const auto [entry, is_new] = mergers_.try_emplace(epoch, epoch, timing_, options_);
+  if (!is_new) return entry->second;
   for (const auto& [other_epoch, other] : mergers_) {
     if (other_epoch != epoch) entry->second.share_keys(other);
   }
   // After the arriving epoch, its predecessor is the most likely one to gain objects.
   const Epoch kept_epoch = epoch == arriving_epoch_ ? epoch - 1 : arriving_epoch_;
-  if (is_new) {
-    std::erase_if(mergers_, [&](const auto& other) {
-      return other.first != epoch && other.first != kept_epoch;
-    });
-  }
+  std::erase_if(mergers_, [&](const auto& other) {
+    return other.first != epoch && other.first != kept_epoch;
+  });
   return entry->second;
 }
 
@@ -230,6 +249,9 @@ void MergeService::run_merger(const MergeInput& input,
     throw;
   }
   if (!fits_memory(input)) mergers_.erase(epoch);
+}
+
+void MergeService::limit_mergers() {
   size_t byte_count = 0;
   for (const auto& [other_epoch, merger] : mergers_) byte_count += merger.count_memory_bytes();
   if (byte_count > options_.memory_limit_bytes / 8)

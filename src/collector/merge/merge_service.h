@@ -35,12 +35,14 @@ class MergeService {
   // each a first and a last epoch.
   std::vector<std::pair<Epoch, Epoch>> split_period(Epoch first, Epoch last);
 
-  // This replica's own objects, for the next two functions.
+  // This replica's own objects, for the next three functions.
   MergeInput read_local_input(Epoch epoch);
   // Decodes the new objects of the epoch that has ended last, and keeps the result for its merges
-  // and those of the next epoch. Returns false if a manifest names a batch that `input` lacks. From
-  // now on, only prepare_epoch saves this epoch's overlay, so that no request waits for the disk.
-  bool decode_arrivals(const MergeInput& input);
+  // and those of the next epoch. From now on, only prepare_epoch saves this epoch's overlay, so
+  // that no request waits for the disk.
+  void decode_arrivals(const MergeInput& input);
+  // True only if `input` is decoded, and has each batch that one of its manifests names.
+  bool has_named_batches(const MergeInput& input);
   // Merges `input` and saves the overlay, so that a later read_epochs finds it.
   void prepare_epoch(const MergeInput& input);
 
@@ -55,10 +57,11 @@ class MergeService {
   MergedEpochPointer open_overlay(const MergeInput& input, const SharedBytes& overlay);
   MergedEpochPointer find_merged_epoch(const MergeInput& input);
   MergedEpochPointer find_or_merge_epoch(const MergeInput& stored_input);
-  // The caller of these four holds merge_mutex_.
+  // The caller of these five holds merge_mutex_.
   EpochMerger& get_merger(Epoch epoch);
   void run_merger(const MergeInput& input, const std::function<void(EpochMerger&)>& run);
   bool fits_memory(const MergeInput& input) const;
+  void limit_mergers();
   void remove_merger(Epoch epoch);
   SharedBytes get_unsaved_overlay(Epoch epoch);
   void save_overlay(Epoch epoch, const SharedBytes& overlay);
@@ -73,6 +76,7 @@ class MergeService {
 
   std::mutex merge_mutex_;
   Epoch arriving_epoch_ = kPermanentEpoch;  // That of the last call of decode_arrivals.
+  size_t awaited_manifest_count_ = 0;       // When that call last merged.
   std::map<Epoch, EpochMerger> mergers_;    // Of that epoch and of one other.
 
   // The last overlay, until the disk has accepted it.

@@ -34,9 +34,10 @@ Step make_overlay_step(MergeService& merge_service, ObjectStore& store, const Ti
     // record, the index steps merge it.
     if (has_replaced_batch(input.get_batches()) || has_replaced_batch(input.get_previous_batches()))
       return StepResult::kDone;
+    if (is_arriving) merge_service.decode_arrivals(input);
     const bool is_due =
         is_arriving
-            ? (merge_service.decode_arrivals(input) && is_settled(*input.snapshot)) || has_paused
+            ? has_paused || (is_settled(*input.snapshot) && merge_service.has_named_batches(input))
             : task.unchanged_us >= max_debounce_us || is_settled(*input.snapshot);
     if (!is_due) return StepResult::kRetry;
     merge_service.prepare_epoch(input);

@@ -167,6 +167,13 @@ class OverlayStepTest : public MergeServiceTest {
     return read_status().flow_count.has_value();
   }
 
+  void corrupt_first_batch() {
+    const StoredObject batch = store_.read_local(kEpoch)->objects.at(0);
+    std::string flipped(batch.content.view());
+    flipped[flipped.size() / 3] ^= 1;
+    store_.write_quorum({batch.id, SharedBytes(flipped)});
+  }
+
   // It names a batch of router 0.
   void save_manifest() {
     pb::Manifest manifest;
@@ -210,14 +217,32 @@ TEST_F(OverlayStepTest, MergesAnEarlierEpochOnlyAfterAPause) {
   EXPECT_TRUE(is_merged_after(100));
 }
 
+// The batches become corrupt after the early merge, so the final one must not read them again.
+TEST_F(OverlayStepTest, MergesEarlyOnceMostOfThePreviousEpochsRoutersHaveManifests) {
+  constexpr RouterId kRouterCount = 16;
+  const auto save_empty_manifest = [&](Epoch epoch, RouterId router) {
+    store_.write_quorum({{epoch, ObjectKind::kManifest, router}});
+    pipeline_.mark_outdated(epoch);
+  };
+  for (RouterId router = 0; router < kRouterCount; ++router)
+    save_empty_manifest(kEpoch - 1, router);
+  for (const RouterId router : {1, 2}) {
+    save_batches(store_, {.epoch = kEpoch},
+                 {{.key = make_flow_key(1),
+                   .context = {.router = router},
+                   .parts = {{{1, 100, kStartUs, kStartUs}, {60, 60}}}}});
+  }
+  for (RouterId router = 1; router < kRouterCount - 1; ++router)
+    save_empty_manifest(kEpoch, router);
+  EXPECT_FALSE(is_merged_after(20));
+  corrupt_first_batch();
+  save_empty_manifest(kEpoch, kRouterCount - 1);
+  EXPECT_TRUE(is_merged_after(200));
+  EXPECT_EQ(read_status().flow_count, 1);
+}
+
 // The batches become corrupt, which a merge would notice.
 TEST_F(OverlayStepTest, ReadsABatchOnArrivalAndNotAgainUnlessItSharesAFlow) {
-  const auto corrupt_batch = [&](Epoch epoch) {
-    const StoredObject batch = store_.read_local(epoch)->objects.at(0);
-    std::string flipped(batch.content.view());
-    flipped[flipped.size() / 3] ^= 1;
-    store_.write_quorum({batch.id, SharedBytes(flipped)});
-  };
   const auto save_flow = [&](Epoch epoch, RouterId router, uint32_t flow_index) {
     const int64_t time_us = kTiming.get_start_us(epoch);
     save_batches(store_, {.epoch = epoch},
@@ -231,7 +256,7 @@ TEST_F(OverlayStepTest, ReadsABatchOnArrivalAndNotAgainUnlessItSharesAFlow) {
     EXPECT_FALSE(is_merged_after(10));
     save_flow(kEpoch, router, 2);
   }
-  corrupt_batch(kEpoch);
+  corrupt_first_batch();
   EXPECT_TRUE(is_merged_after(200));
   EXPECT_EQ(read_status().flow_count, 2);
 
