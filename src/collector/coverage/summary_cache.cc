@@ -26,8 +26,9 @@ size_t estimate_memory_bytes(const pb::CoverageSummary& summary) {
 }  // namespace
 
 bool decode_coverage_file(const SharedBytes& file, google::protobuf::MessageLite& message) {
-  const std::string_view payload = file.view().substr(std::min(kChecksumBytes, file.size()));
-  return is_memory_readable(file.view()) && file.view().starts_with(compute_checksum(payload)) &&
+  const std::string copy = try_copy_memory(file.view()).value_or("");
+  const auto payload = std::string_view(copy).substr(std::min(kChecksumBytes, copy.size()));
+  return copy.starts_with(compute_checksum(payload)) &&
          message.ParseFromArray(payload.data(), static_cast<int>(payload.size()));
 }
 

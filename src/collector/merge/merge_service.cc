@@ -1,6 +1,7 @@
 #include "collector/merge/merge_service.h"
 
 #include "collector/history/route_proof.h"
+#include "collector/merge/batch_copier.h"
 #include "collector/merge/saved_merges.h"
 #include "common/base/cancellation.h"
 #include "common/base/heap.h"
@@ -279,7 +280,7 @@ void MergeService::report_corrupt_batches(const MergeInput& input) {
   for (const auto batches : {input.get_batches(), input.get_previous_batches()}) {
     for (const StoredObject& batch : batches) {
       try {
-        if (!batch.content.empty()) open_stored_batch(batch).load_all_sections();
+        if (!batch.content.empty()) BatchCopier().copy_batch(batch);
       } catch (const CorruptDataError& error) {
         log_error("batch {} of router {} in epoch {} is corrupt: {}", batch.id.sequence,
                   batch.id.source, batch.id.epoch, error.what());

@@ -13,7 +13,8 @@ MergedEpoch::MergedEpoch(MergeInput input, SharedBytes overlay,
       sections_(overlay_.view(), kOverlayFormat),
       handle_corruption_(std::move(handle_corruption)),
       load_batches_(has_replaced_batch(batches_) ? std::move(load_batches) : nullptr) {
-  ByteCursor cursor(sections_.read_section(kOverlayHeaderSection));
+  const std::string header = sections_.copy_section(kOverlayHeaderSection);
+  ByteCursor cursor(header);
   header_ = cursor.read_value<OverlayHeader>();
   if (cursor.get_remaining_size() > 0) byte_count_ = cursor.read_value<uint64_t>();
 }

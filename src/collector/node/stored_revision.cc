@@ -8,7 +8,6 @@
 #include "common/config/revision_marker.h"
 #include "common/protocol/message.h"
 #include "common/revision/revision.h"
-#include "common/storage/readable_memory.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -16,9 +15,8 @@ namespace {
 // Empty if the file is absent or damaged. Another deployment's signature cannot be verified.
 std::optional<uint64_t> read_stored_shard_seed(Disk& disk) {
   try {
-    const SharedBytes file = disk.map_file("revision");
-    if (!is_memory_readable(file.view())) return std::nullopt;
-    auto revision = parse_proto<pb::Revision>(file.view());
+    auto revision =
+        parse_proto<pb::Revision>(disk.read_at("revision", 0, disk.get_used_bytes("revision")));
     auto index = parse_proto<pb::RevisionIndex>(revision.index());
     const std::string& text = (*revision.mutable_contents())[kConfigFileName];
     if ((*index.mutable_digests())[kConfigFileName] != compute_digest(text)) return std::nullopt;

@@ -19,8 +19,9 @@ void check_index(bool is_valid) {
 
 template <typename Proto>
 Proto parse_record(std::string_view file, const ObjectLocation& location) {
-  check_index(has_valid_content(file, location));
-  return parse_proto<Proto>(file.substr(location.offset, location.info.size));
+  ObjectRecord record{location.info, {nullptr, file.substr(location.offset, location.info.size)}};
+  check_index(copy_content(record) == ContentState::kValid);
+  return parse_proto<Proto>(record.content.view());
 }
 
 ObjectRecord make_record(std::string content) {

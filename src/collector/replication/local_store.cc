@@ -29,16 +29,6 @@ const SharedBytes* find_cached_content(const EpochSnapshotPointer& cached, const
   return object != cached->objects.end() && object->id == id ? &object->content : nullptr;
 }
 
-// Empty if the readable `record` is corrupt. A mapping shows later changes of its file, so readers
-// get a copy, which is `cached` if that is set and equal.
-std::optional<SharedBytes> copy_verified_content(const ObjectRecord& record,
-                                                 const SharedBytes* cached) {
-  if (cached != nullptr && cached->view() == record.content.view()) return *cached;
-  SharedBytes copy{std::string(record.content.view())};
-  if (compute_checksum(copy.view()) != record.info.checksum) return std::nullopt;
-  return copy;
-}
-
 }  // namespace
 
 template <typename Visit>
@@ -182,7 +172,7 @@ std::optional<ObjectRecord> LocalStore::read_verified_object(const ObjectId& id)
   load_index(id.epoch);
   auto record = visit_epoch(id.epoch, [&](StoredEpoch& stored) { return stored.map_object(id); });
   if (!record) return std::nullopt;
-  const ContentState state = check_content(record->content.view(), record->info.checksum);
+  const ContentState state = copy_content(*record);
   if (state == ContentState::kValid) return record;
   discard_object(id, state);
   return std::nullopt;
@@ -192,23 +182,24 @@ std::vector<StoredObject> LocalStore::read_objects(const EpochSelection& selecti
                                                    std::span<const ObjectKind> kinds,
                                                    bool verifies_cached) {
   load_index(selection.epoch);
-  const std::vector<ObjectRecord> records = visit_epoch(
+  std::vector<ObjectRecord> records = visit_epoch(
       selection.epoch, [&](StoredEpoch& stored) { return stored.map_objects(selection, kinds); });
   const EpochSnapshotPointer cached = snapshots_.find_entry(selection.epoch).snapshot;
   std::vector<StoredObject> objects;
-  for (const ObjectRecord& record : records) {
+  for (ObjectRecord& record : records) {
     const ObjectId& id = record.info.id;
     if (id.kind == ObjectKind::kBatch) {
       objects.push_back({id, record.content});
     } else if (const SharedBytes* content = find_cached_content(cached, id);
                content != nullptr && !verifies_cached) {
       objects.push_back({id, *content});
-    } else if (!is_memory_readable(record.content.view())) {
-      discard_object(id, ContentState::kUnreadable);
-    } else if (std::optional<SharedBytes> copy = copy_verified_content(record, content)) {
-      objects.push_back({id, *std::move(copy)});
+    } else if (const ContentState state = copy_content(record); state != ContentState::kValid) {
+      discard_object(id, state);
     } else {
-      discard_object(id, ContentState::kCorrupt);
+      // Snapshots share their copies.
+      const bool is_cached = content != nullptr && content->view() == record.content.view();
+      objects.push_back({id, is_cached ? *content : record.content});
+      record.content = {};
     }
   }
   return objects;

@@ -141,10 +141,8 @@ void PeerGroup::start_copies(ReplicaIndex peer) {
       [&store = store_, records, ids = queue.ids] {
         size_t byte_count = 0;
         for (const auto& [id, offset] : ids) {
-          auto& record = (*records)[id] = store.read_verified_object(id);
+          const auto& record = (*records)[id] = store.read_verified_object(id);
           if (!record) continue;
-          // A message can wait in the send queue, where a mapping could become unreadable.
-          record->content = SharedBytes(std::string(record->content.view()));
           byte_count += record->info.size;
           if (byte_count >= kCopyBytesPerTask) break;
         }

@@ -67,10 +67,11 @@ void Scrubber::find_omitted_objects() {
           store_.get_disk().map_file(get_segment_path(end_, segment)).substr(0, size);
       for (const auto& [info, offset] : scan_object_file(file.view()).objects) {
         if (info.id.epoch != end_ || index->entries.contains(info.id) ||
-            is_stub(info.id, info.size) || !has_valid_content(file.view(), {info, offset}))
+            is_stub(info.id, info.size))
           continue;
-        omitted_objects_.push_back(
-            {info, file.substr(offset, info.size), store_.get_min_age_us(info.id.epoch)});
+        ObjectRecord record{info, file.substr(offset, info.size), store_.get_min_age_us(end_)};
+        if (copy_content(record) == ContentState::kValid)
+          omitted_objects_.push_back(std::move(record));
       }
     } catch (const Error&) {
       continue;  // The indexed objects are readable, so the segment holds only replaced ones.

@@ -19,7 +19,8 @@ NumericKey make_key(const NumericAddress& source, const NumericAddress& destinat
 
 BatchReader::BatchReader(std::string_view bytes)
     : sections_(bytes, kBatchFormat, kLegacyBatchVersion) {
-  ByteCursor cursor(sections_.read_section(kBatchHeaderSection));
+  const std::string header = sections_.copy_section(kBatchHeaderSection);
+  ByteCursor cursor(header);
   info_ = cursor.read_value<BatchInfo>();
   record_count_ = cursor.read_value<uint32_t>();
   const size_t section_count = sections_.get_section_count();

@@ -20,10 +20,14 @@ uint64_t compute_checksum(std::string_view bytes) {
   return XXH3_64bits(bytes.data(), bytes.size());
 }
 
-void check_readable(std::string_view bytes) {
-  if (!is_memory_readable(bytes)) {
-    throw CorruptDataError("cannot read {} bytes of the mapped file", bytes.size());
-  }
+[[noreturn]] void throw_unreadable(std::string_view bytes) {
+  throw CorruptDataError("cannot read {} bytes of the mapped file", bytes.size());
+}
+
+std::string copy_bytes(std::string_view bytes) {
+  std::optional<std::string> copy = try_copy_memory(bytes);
+  if (!copy) throw_unreadable(bytes);
+  return *std::move(copy);
 }
 
 }  // namespace
@@ -46,44 +50,57 @@ std::string SectionWriter::finish_file() {
 SectionReader::SectionReader(std::string_view bytes, const SectionFormat& format,
                              uint32_t min_version) {
   const std::string_view magic(format.magic.data(), format.magic.size());
-  check_readable(bytes.substr(0, sizeof format));
-  if (bytes.size() < sizeof format + sizeof(Trailer) || !bytes.starts_with(magic)) {
+  const std::string start = copy_bytes(bytes.substr(0, sizeof format));
+  if (bytes.size() < sizeof format + sizeof(Trailer) || !start.starts_with(magic)) {
     throw CorruptDataError("{} bytes are not an {} file", bytes.size(), magic);
   }
-  version_ = load_value<SectionFormat>(bytes.data()).version;
+  version_ = load_value<SectionFormat>(start.data()).version;
   if (version_ < min_version || version_ > format.version) {
     throw CorruptDataError("{} format version is {}, expected {}", magic, version_, format.version);
   }
-  check_readable(bytes.substr(bytes.size() - sizeof(Trailer)));
+  const auto trailer =
+      load_value<Trailer>(copy_bytes(bytes.substr(bytes.size() - sizeof(Trailer))).data());
   bytes.remove_suffix(sizeof(Trailer));
-  const auto trailer = load_value<Trailer>(bytes.data() + bytes.size());
   section_count_ = trailer.section_count;
   if (section_count_ > (bytes.size() - sizeof format) / sizeof(SectionEntry)) {
     throw CorruptDataError("section_count {} exceeds the file size", section_count_);
   }
   content_ = bytes.substr(0, bytes.size() - section_count_ * sizeof(SectionEntry));
-  check_readable(bytes.substr(content_.size()));
-  if (compute_checksum(bytes.substr(content_.size())) != trailer.table_checksum) {
+  table_ = std::make_shared<std::string>(copy_bytes(bytes.substr(content_.size())));
+  if (compute_checksum(*table_) != trailer.table_checksum) {
     throw CorruptDataError("checksum mismatch in the section table");
   }
 }
 
-std::string_view SectionReader::read_section(size_t index) const {
+std::string_view SectionReader::find_section(size_t index) const {
   if (index >= section_count_) throw CorruptDataError("section {} is missing", index);
-  const char* table = content_.data() + content_.size();
-  if (copies_) check_readable({table, (index + 1) * sizeof(SectionEntry)});
+  const char* table = table_->data();
   const auto entry = load_value<SectionEntry>(table, index);
   const uint64_t begin =
       index == 0 ? sizeof(SectionFormat) : load_value<SectionEntry>(table, index - 1).end_offset;
   if (begin > entry.end_offset || entry.end_offset > content_.size()) {
     throw CorruptDataError("section {} lies outside the file", index);
   }
-  std::string_view section = content_.substr(begin, entry.end_offset - begin);
-  check_readable(section);
-  if (copies_) section = copies_->emplace_front(section);
-  if (compute_checksum(section) != entry.checksum) {
+  return content_.substr(begin, entry.end_offset - begin);
+}
+
+void SectionReader::verify_section(size_t index, std::string_view section) const {
+  if (compute_checksum(section) != load_value<SectionEntry>(table_->data(), index).checksum) {
     throw CorruptDataError("checksum mismatch in section {}", index);
   }
+}
+
+std::string SectionReader::copy_section(size_t index) const {
+  std::string section = copy_bytes(find_section(index));
+  verify_section(index, section);
+  return section;
+}
+
+std::string_view SectionReader::read_section(size_t index) const {
+  if (copies_) return copies_->emplace_front(copy_section(index));
+  const std::string_view section = find_section(index);
+  if (!is_memory_readable(section)) throw_unreadable(section);
+  verify_section(index, section);
   return section;
 }
 

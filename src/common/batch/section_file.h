@@ -46,14 +46,21 @@ class SectionReader {
 
   uint32_t get_version() const { return version_; }
   size_t get_section_count() const { return section_count_; }
-  // Verifies the checksum of the section on every call.
+  // Verifies the checksum of the section on every call. Only the constructor and copies are safe
+  // while a mapped file becomes unreadable.
   std::string_view read_section(size_t index) const;
+  // The same, but safe if a mapped file becomes unreadable during or after the call.
+  std::string copy_section(size_t index) const;
   // From now on, read_section returns a copy that lives as long as this reader, so a mapped file
   // may become unreadable afterwards. Threads must not share the reader any more.
   void enable_section_copies() { copies_ = std::make_shared<std::forward_list<std::string>>(); }
 
  private:
+  std::string_view find_section(size_t index) const;
+  void verify_section(size_t index, std::string_view section) const;
+
   std::string_view content_;  // Everything before the section table.
+  std::shared_ptr<const std::string> table_;
   size_t section_count_ = 0;
   uint32_t version_ = 0;
   std::shared_ptr<std::forward_list<std::string>> copies_;

@@ -5,6 +5,7 @@
 #include <xxh_x86dispatch.h>
 #endif
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <optional>
@@ -82,8 +83,16 @@ uint64_t compute_checksum(std::string_view content) {
 }
 
 ContentState check_content(std::string_view content, uint64_t checksum) {
-  if (!is_memory_readable(content)) return ContentState::kUnreadable;
-  return compute_checksum(content) == checksum ? ContentState::kValid : ContentState::kCorrupt;
+  ObjectRecord record{{.checksum = checksum}, {nullptr, content}};
+  return copy_content(record);
+}
+
+ContentState copy_content(ObjectRecord& record) {
+  std::optional<std::string> copy = try_copy_memory(record.content.view());
+  if (!copy) return ContentState::kUnreadable;
+  record.content = SharedBytes(*std::move(copy));
+  return compute_checksum(record.content.view()) == record.info.checksum ? ContentState::kValid
+                                                                         : ContentState::kCorrupt;
 }
 
 bool has_checksum(std::string_view content, uint64_t checksum) {
@@ -111,20 +120,23 @@ std::vector<ObjectLocation> append_records(Disk& disk, const std::string& path,
 
 ObjectFileScan scan_object_file(std::string_view file) {
   ObjectFileScan scan;
-  uint64_t readable_end = 0;
+  std::string window;  // A copy of the file from window_offset on.
+  uint64_t window_offset = 0;
   for (uint64_t offset = 0; offset < file.size();) {
-    const std::string_view header = file.substr(offset, sizeof(Header));
-    if (offset + header.size() > readable_end) {
-      if (!is_memory_readable(header)) {
-        const size_t skipped_bytes = get_page_remainder(header.data());
-        offset += skipped_bytes;
-        scan.unreadable_bytes += skipped_bytes;
+    if (offset + sizeof(Header) > window_offset + window.size()) {
+      const size_t page_remainder = get_page_remainder(&file[offset]);
+      auto copy = try_copy_memory(file.substr(offset, std::max(page_remainder, sizeof(Header))));
+      if (!copy) {
+        offset += page_remainder;
+        scan.unreadable_bytes += page_remainder;
         scan.has_read_error = true;
         continue;
       }
-      readable_end = offset + get_page_remainder(header.data());
+      window = *std::move(copy);
+      window_offset = offset;
     }
-    const std::optional<ObjectInfo> info = decode_header(header);
+    const std::optional<ObjectInfo> info =
+        decode_header(std::string_view(window).substr(offset - window_offset));
     if (info && offset + get_record_size(*info) <= file.size()) {
       scan.objects.push_back({*info, offset + sizeof(Header)});
       offset += get_record_size(*info);

@@ -47,6 +47,8 @@ uint64_t compute_checksum(std::string_view content);
 // Both are for content in a file mapping.
 ContentState check_content(std::string_view content, uint64_t checksum);
 bool has_checksum(std::string_view content, uint64_t checksum);
+// Also replaces the mapping, which may change or become unreadable later, by the verified copy.
+ContentState copy_content(ObjectRecord& record);
 
 // Appends `records` to a file of `file_size` bytes, without a sync, and updates `file_size`.
 std::vector<ObjectLocation> append_records(Disk& disk, const std::string& path,

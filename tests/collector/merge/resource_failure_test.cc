@@ -3,13 +3,16 @@
 
 #include <cstdlib>
 #include <filesystem>
+#include <fstream>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "collector/merge/merge_service.h"
 #include "collector/merge/merged_batch.h"
 #include "common/base/file.h"
 #include "common/base/file_mapping.h"
+#include "tests/collector/merge/merged_rows.h"
 #include "tests/support/memory_object_store.h"
 #include "tests/support/record_builder.h"
 
@@ -80,6 +83,31 @@ TEST_F(ResourceFailureTest, LargeMergeSurvivesTheTruncationOfABatchThatItHasLoad
   const std::string path = map_batch();
   EXPECT_EXIT(merge_truncated_batch_and_exit(path, /*limit_factor=*/15), testing::ExitedWithCode(0),
               "");
+}
+
+// The file is emptied and restored again and again, so some reads fail after their first page.
+TEST_F(ResourceFailureTest, MergesAndScansSurviveTruncationsDuringTheirReads) {
+  std::vector<FlowRecord> records(kMaxBatchRecordCount);
+  for (uint32_t index = 0; index < records.size(); ++index)
+    records[index].key = make_flow_key(index);
+  save_batches(store_, {.epoch = kMergedEpoch}, records);
+  const std::string content(store_.read_local(kMergedEpoch)->objects.at(0).content.view());
+  const std::string path = map_batch();
+  const std::jthread truncator([&](const std::stop_token& stop) {
+    while (!stop.stop_requested()) {
+      std::ofstream(path, std::ios::binary) << content;
+      std::this_thread::sleep_for(std::chrono::microseconds(200));
+    }
+  });
+  MergeService service({}, store_, history_builder_, {});
+  for (int failure_count = 0; failure_count < 300;) {
+    try {
+      const MergedEpochPointer epoch = service.read_epochs(kMergedEpoch, kMergedEpoch).at(0);
+      ASSERT_EQ(read_rows(*epoch, RowKind::kFlows).size(), records.size());
+    } catch (const UnavailableError&) {
+      ++failure_count;
+    }
+  }
 }
 
 TEST_F(ResourceFailureTest, ScanSurvivesTheTruncationOfItsBatch) {
