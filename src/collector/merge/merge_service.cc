@@ -213,8 +213,10 @@ MergedEpochPointer MergeService::find_or_merge_epoch(const MergeInput& stored_in
   }
   lock.unlock();
   // The mapped file is preferred, because a caller may hold many epochs at once.
-  const MergedEpochPointer saved = find_merged_epoch(input);
-  return saved ? saved : open_overlay(input, overlay);
+  MergedEpochPointer merged = find_merged_epoch(input);
+  if (!merged) merged = open_overlay(input, overlay);
+  if (!merged) throw_corruption(input, Error("one became unreadable during the merge"));
+  return merged;
 }
 
 // The keys of a batch take about half of its size.
