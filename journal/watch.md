@@ -20,7 +20,7 @@ The scan selects the rows that are in the union of all lists or pass the filter 
 - **A group is not split by entry.** That would break "servers with at least 20 distinct listed clients". A group names the entry of its lowest listed address.
 - **The first scan waits for no aggregation slot,** or two long queries of analysts would hold up all hunts. A hunt whose table overflows is scanned again by itself, in up to 256 partitions.
 
-`bench/client/hunts/run`: 12 million flows, 50 lists of 20,000 entries, half of them grouped, on a machine with a load of 25 to 40. The hits equal those of 50 queries in number.
+`bench/client/watch/run`: 12 million flows, 50 lists of 20,000 entries, half of them grouped, on a machine with a load of 25 to 40. The hits equal those of 50 queries in number.
 
 | Hunts | Hits per epoch | From the epoch's first answer until all hits are saved | CPU seconds in `watch` |
 |---|--:|--:|--:|
