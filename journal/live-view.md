@@ -75,6 +75,7 @@ that the mean over one second needs to reach the threshold.
 |---|--:|--:|--:|
 | Seed 1, before the two optimizations, collector 0 killed, load 90 to 180 | 9 | 0.97 s, 1.17 s | 3.26 s |
 | Seed 2, collector 0 killed, across an epoch's end | 19 | 0.68 s, 0.77 s | 1.35 s |
+| Seed 4, floods of 20,000 against 15,000 (least possible: 0.75 s), load 180. The serving collector is paused 0.1 s before the worst flood. | 9 | 0.98 s, 1.16 s | 1.47 s |
 
 A run with 40 million flows and a threshold of 15,000 for floods of 20,000 gave 1.06 to 1.63 s for its first five floods. Then the replay itself fell 4.7 s behind, at a load of 144, and the other four have no valid time.
 
