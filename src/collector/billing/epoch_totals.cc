@@ -80,26 +80,44 @@ void check_column_sizes(const pb::EpochTotals& totals) {
 
 }  // namespace
 
-void add_prefix_totals(const MergedEpoch& flows, std::span<const RouterCounters> routers,
-                       const AccountTable& table, const Timing& timing, pb::EpochTotals& totals) {
-  const auto account_count = static_cast<AccountId>(table.get_registry().get_accounts().size());
-  std::vector<AccountBytes> bytes(account_count + 1);  // The last entry is for kNoAccount.
-  uint64_t byte_count = 0;
+void FlowTotals::add_flow(const FlowRow& row, const AccountTable& table) {
+  const NumericKey key = make_numeric_key(row.key);
+  AccountBytes& receiver =
+      bytes[std::min<size_t>(table.find_account(key.destination), bytes.size() - 1)];
+  AccountBytes& sender = bytes[std::min<size_t>(table.find_account(key.source), bytes.size() - 1)];
+  receiver.inbound += row.counters.bytes;
+  sender.outbound += row.counters.bytes;
+  receiver.unproven += row.unproven_bytes;
+  sender.unproven += row.unproven_bytes;
+  ++flow_count;
+  byte_count += row.counters.bytes;
+}
+
+void FlowTotals::add_totals(const FlowTotals& other) {
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    bytes[index].inbound += other.bytes[index].inbound;
+    bytes[index].outbound += other.bytes[index].outbound;
+    bytes[index].unproven += other.bytes[index].unproven;
+  }
+  flow_count += other.flow_count;
+  byte_count += other.byte_count;
+}
+
+FlowTotals sum_merged_flows(const MergedEpoch& flows, std::span<const RouterCounters> routers,
+                            const AccountTable& table, const Timing& timing) {
+  FlowTotals sums(table);
   flows.scan_rows(RowKind::kFlows, [&](std::span<const FlowRow> rows) {
-    for (const FlowRow& row : rows) {
-      const NumericKey key = make_numeric_key(row.key);
-      AccountBytes& receiver = bytes[std::min(table.find_account(key.destination), account_count)];
-      AccountBytes& sender = bytes[std::min(table.find_account(key.source), account_count)];
-      receiver.inbound += row.counters.bytes;
-      sender.outbound += row.counters.bytes;
-      receiver.unproven += row.unproven_bytes;
-      sender.unproven += row.unproven_bytes;
-      byte_count += row.counters.bytes;
-    }
+    for (const FlowRow& row : rows) sums.add_flow(row, table);
   });
-  const bool is_repeated = std::ranges::any_of(routers, &RouterCounters::repeated_us);
-  if (is_repeated) add_repeated_bytes(flows, routers, table, timing, bytes);
-  for (AccountId account = 0; account < account_count; ++account) {
+  sums.is_repeated = std::ranges::any_of(routers, &RouterCounters::repeated_us);
+  if (sums.is_repeated) add_repeated_bytes(flows, routers, table, timing, sums.bytes);
+  return sums;
+}
+
+void add_prefix_totals(const FlowTotals& flows, const AccountTable& table,
+                       pb::EpochTotals& totals) {
+  const auto& [bytes, flow_count, byte_count, is_repeated] = flows;
+  for (AccountId account = 0; account + 1 < bytes.size(); ++account) {
     if (bytes[account].inbound == 0 && bytes[account].outbound == 0 &&
         bytes[account].unproven == 0) {
       continue;
@@ -117,7 +135,7 @@ void add_prefix_totals(const MergedEpoch& flows, std::span<const RouterCounters>
     totals.add_repeated_outbound_bytes(
         std::min(bytes[account].repeated_outbound, bytes[account].outbound));
   }
-  totals.set_flow_count(flows.get_flow_count());
+  totals.set_flow_count(flow_count);
   totals.set_byte_count(byte_count);
   totals.set_prefix_digest(table.get_digest(Basis::kPrefix));
   const RegistryVersion& version = table.get_registry().get_version();

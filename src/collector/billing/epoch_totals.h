@@ -11,12 +11,6 @@
 
 namespace flowstitch::collector {
 
-// In all functions, `table` is set to the start of the epoch.
-void add_prefix_totals(const MergedEpoch& flows, std::span<const RouterCounters> routers,
-                       const AccountTable& table, const Timing& timing, pb::EpochTotals& totals);
-void add_port_totals(std::span<const RouterCounters> routers, const AccountTable& table,
-                     const Timing& timing, pb::EpochTotals& totals);
-
 struct AccountBytes {
   uint64_t inbound = 0;
   uint64_t outbound = 0;
@@ -25,6 +19,28 @@ struct AccountBytes {
   uint64_t repeated_inbound = 0;
   uint64_t repeated_outbound = 0;
 };
+
+// The sums over some flows of one epoch.
+struct FlowTotals {
+  explicit FlowTotals(const AccountTable& table)
+      : bytes(table.get_registry().get_accounts().size() + 1) {}
+
+  void add_flow(const FlowRow& row, const AccountTable& table);
+  // `other` has no repeated bytes.
+  void add_totals(const FlowTotals& other);
+
+  std::vector<AccountBytes> bytes;  // By account. The last entry is for kNoAccount.
+  uint64_t flow_count = 0;
+  uint64_t byte_count = 0;
+  bool is_repeated = false;  // A router has counted for longer than the epoch.
+};
+
+// In all functions, `table` is set to the start of the epoch.
+FlowTotals sum_merged_flows(const MergedEpoch& flows, std::span<const RouterCounters> routers,
+                            const AccountTable& table, const Timing& timing);
+void add_prefix_totals(const FlowTotals& flows, const AccountTable& table, pb::EpochTotals& totals);
+void add_port_totals(std::span<const RouterCounters> routers, const AccountTable& table,
+                     const Timing& timing, pb::EpochTotals& totals);
 
 // Looks up accounts in one shard's totals, one epoch after another. Not thread-safe.
 class TotalsReader {

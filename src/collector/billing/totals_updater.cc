@@ -5,6 +5,7 @@
 #include <string>
 
 #include "collector/billing/epoch_totals.h"
+#include "collector/index/run_directory.h"
 #include "collector/misdating/misdated_list.h"
 #include "common/base/error.h"
 #include "common/protocol/format_versions.h"
@@ -188,7 +189,8 @@ bool TotalsUpdater::add_flows_and_coverage(const AccountTable& table,
                                            std::span<const RouterCounters> routers,
                                            bool has_saved_coverage, pb::EpochTotals& totals) {
   const Epoch epoch = totals.epoch();
-  merge_service_.read_epochs(epoch, epoch);  // Only a merged epoch has a byte coverage.
+  // Only a merged epoch has a byte coverage.
+  merge_service_.read_statuses(epoch, epoch, /*needs_flow_counts=*/true);
   PeriodCoverage coverage = coverage_.get_period_coverage({epoch, epoch});
   const int64_t age_us = context_.get_time_us() - context_.deployment.timing.get_end_us(epoch);
   if (!coverage.first_reported_epoch && age_us < kReportDeadlineUs) return false;
@@ -202,11 +204,24 @@ bool TotalsUpdater::add_flows_and_coverage(const AccountTable& table,
   if (coverage.byte_coverage) totals.set_byte_coverage(*coverage.byte_coverage);
   totals.set_awaits_byte_coverage(coverage.awaits_byte_coverage);
   encode_floods(coverage.floods, *totals.mutable_floods());
-  const std::vector<MergedEpochPointer> flows = merge_service_.read_epochs(epoch, epoch);
-  if (!flows.empty()) {
-    add_prefix_totals(*flows.front(), routers, table, context_.deployment.timing, totals);
+  const std::optional<FlowTotals> flows = sum_flows(epoch, table, routers);
+  if (flows) add_prefix_totals(*flows, table, totals);
+  return flows.has_value();
+}
+
+std::optional<FlowTotals> TotalsUpdater::sum_flows(Epoch epoch, const AccountTable& table,
+                                                   std::span<const RouterCounters> routers) {
+  ObjectStore& store = context_.store;
+  if (!store.list_saved_runs(epoch, epoch).empty() &&
+      std::ranges::none_of(routers, &RouterCounters::repeated_us)) {
+    std::vector<EpochIdentity> identities = read_epoch_identities(store, epoch, epoch);
+    for (const OpenRun& run : open_runs(store, context_.deployment.timing, identities)) {
+      if (run.is_saved) return run_totals_.sum_flows(*run.run, epoch, table);
+    }
   }
-  return !flows.empty();
+  const std::vector<MergedEpochPointer> merged = merge_service_.read_epochs(epoch, epoch);
+  if (merged.empty()) return std::nullopt;
+  return sum_merged_flows(*merged.front(), routers, table, context_.deployment.timing);
 }
 
 }  // namespace flowstitch::collector

@@ -9,6 +9,7 @@
 #include "collector/api/coverage_provider.h"
 #include "collector/billing/account_table.h"
 #include "collector/billing/billing_store.h"
+#include "collector/billing/run_totals.h"
 #include "collector/measurement/router_counters.h"
 #include "collector/merge/merge_service.h"
 
@@ -47,12 +48,16 @@ class TotalsUpdater {
   // `has_saved_coverage` says that the saved totals describe the same records.
   bool add_flows_and_coverage(const AccountTable& table, std::span<const RouterCounters> routers,
                               bool has_saved_coverage, pb::EpochTotals& totals);
+  // Empty if retention has deleted the epoch.
+  std::optional<FlowTotals> sum_flows(Epoch epoch, const AccountTable& table,
+                                      std::span<const RouterCounters> routers);
   PeriodCoverage read_saved_coverage(Epoch epoch);
 
   const ApiContext& context_;
   const CoverageProvider& coverage_;
   MergeService& merge_service_;
   BillingStore& store_;
+  RunTotals run_totals_;
 };
 
 }  // namespace flowstitch::collector

@@ -17,6 +17,10 @@ std::vector<std::string> list_future_store_paths(Disk& disk, const Timing& timin
       paths.push_back(get_epoch_directory(epoch));
     }
   }
+  for (const std::string& file_name : disk.list_directory(kRunDirectory)) {
+    const std::optional<RunName> name = parse_run_name(file_name);
+    if (name && name->first > open_epoch) paths.push_back(get_run_path(*name));
+  }
   if (hides_present(read_retention_marker(disk), open_epoch)) {
     paths.emplace_back(kRetentionMarkerDirectory);
   }

@@ -1,3 +1,4 @@
+#include "collector/replication/future_epochs.h"
 #include "common/protocol/object_ids.h"
 #include "tests/collector/compaction/compacting_shard.h"
 #include "tests/support/run_candidates.h"
@@ -176,6 +177,17 @@ TEST_F(CompactionTest, ARunExpiresWithItsLastEpoch) {
   }
   EXPECT_TRUE(disks[0].list_directory(kRunDirectory).empty());
   EXPECT_EQ(get_metric(0, "replica_run_bytes"), 0);
+}
+
+TEST_F(CompactionTest, AResetOfTheClockListsTheRunsOfFutureEpochs) {
+  ASSERT_TRUE(compact_period());
+  const auto count_listed_runs = [&](Epoch open_epoch) {
+    return std::ranges::count(
+        list_future_store_paths(disks[0], kShardTiming, kShardTiming.get_start_us(open_epoch)),
+        get_run_path(list_runs(0).at(0)));
+  };
+  EXPECT_EQ(count_listed_runs(kPeriodStart - 1), 1);
+  EXPECT_EQ(count_listed_runs(kPeriodStart), 0);
 }
 
 TEST_F(CompactionTest, TheSizeLimitCountsRunsAndDeletesOnlyTheOldest) {
