@@ -11,10 +11,12 @@
 #include <condition_variable>
 #include <filesystem>
 #include <fstream>
+#include <future>
 #include <map>
 #include <mutex>
 
 #include "bench/collector/hunts/skewed_flows.h"
+#include "bench/collector/load/tree_routes.h"
 #include "collector/index/address_rollup.h"
 #include "collector/index/flow_rollup.h"
 #include "collector/index/partial_file.h"
@@ -151,6 +153,7 @@ class HistoryWriter {
       runs[index] = write_epoch(first + index);
     });
     if (form_ == "batches") return;
+    if (rollup_task_.valid()) rollup_task_.get();
     const RunWriterOptions options{{thread_count}, thread_count << 28};
     const std::string path = directory_ / fmt::format("{}.run", first);
     measure_step("hour_run", thread_count, [&] {
@@ -165,16 +168,20 @@ class HistoryWriter {
       metadata.epochs.push_back(epoch.identity);
     }
     measure_step("verification", thread_count, [&] { verify_run(*runs[0].run, options.threads); });
-    measure_step("address_rollup", 1, [&] {
-      write_address_rollup(runs, metadata, options.memory_bytes,
-                           prepare_path(locate_hour_file(kAddressRollup, first)), {});
+    // It takes one thread, so the next hour need not wait.
+    rollup_task_ = std::async(std::launch::async, [=, this] {
+      measure_step("address_rollup", 1, [&] {
+        write_address_rollup(runs, metadata, options.memory_bytes,
+                             prepare_path(locate_hour_file(kAddressRollup, first)), {});
+      });
     });
     std::filesystem::create_directories(directory_ / kRunDirectory);
     std::filesystem::rename(path,
                             directory_ / get_run_path(read_run_summary(open_run_file(path)).name));
   }
 
-  void print_results() const {
+  void print_results() {
+    if (rollup_task_.valid()) rollup_task_.get();
     fmt::print(R"({{{},"cpu_seconds":{}}})"
                "\n",
                answers_.format_members(), cpu_seconds_);
@@ -223,6 +230,8 @@ class HistoryWriter {
         std::make_shared<EpochSnapshot>(EpochSnapshot{epoch, 0, workload_.make_batches(epoch)});
     for (RouterId router = 0; router < workload_.router_count; ++router)
       snapshot->objects.push_back(make_manifest(epoch, router));
+    snapshot->objects.push_back({{epoch, ObjectKind::kRoutingHistory, 0, 1},
+                                 SharedBytes(encode_routes(epoch, workload_.router_count))});
     const EpochIdentity identity = store_objects(*snapshot);
     const MergeInput input{snapshot};
     const MergedEpoch merged(
@@ -265,6 +274,7 @@ class HistoryWriter {
   LocalStore store_{*disk_};
   std::map<Epoch, uint64_t> digests_;
   std::map<std::string, double> cpu_seconds_;
+  std::future<void> rollup_task_;
 };
 
 }  // namespace

@@ -10,14 +10,13 @@
 #include <unordered_map>
 
 #include "bench/collector/load/synthetic_records.h"
+#include "bench/collector/load/tree_routes.h"
 #include "collector/replication/local_store.h"
 #include "common/base/parallel.h"
 #include "common/batch/address_range.h"
 #include "common/batch/batch_encoder.h"
 #include "common/protocol/format_versions.h"
-#include "common/protocol/link_states.h"
 #include "common/protocol/manifest.pb.h"
-#include "common/protocol/routing_history.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -128,22 +127,6 @@ std::string encode_counters(Epoch epoch, std::span<const FlowRecord> records) {
     context.set_byte_count(counters.bytes);
   }
   return manifest.SerializeAsString();
-}
-
-// The topology is the tree of collectors.py.
-std::string encode_routes(Epoch epoch, size_t router_count) {
-  Topology topology;
-  for (RouterId router = 1; router < router_count; ++router) {
-    const RouterId parent = router / 4;
-    topology.set_link({router, parent, 1, true});
-    topology.set_link({parent, router, 1, true});
-  }
-  pb::RoutingHistory history;
-  history.set_format_version(kAreaHistoryFormatVersion);
-  history.set_begin_us(Timing().get_start_us(epoch - 1));
-  history.set_end_us(Timing().get_end_us(epoch + 1));
-  encode_links(topology.links, *history.mutable_initial_links());
-  return history.SerializeAsString();
 }
 
 ObjectRecord make_object(const ObjectId& id, std::string content) {
