@@ -2,7 +2,3 @@ add_executable(write_hunt_history write_hunt_history.cc skewed_flows.cc)
 target_include_directories(write_hunt_history PRIVATE ${PROJECT_SOURCE_DIR})
 target_link_libraries(write_hunt_history
                       PRIVATE flowstitch_collector_index flowstitch_collector_replication)
-
-add_executable(compare_layouts compare_layouts.cc skewed_flows.cc)
-target_include_directories(compare_layouts PRIVATE ${PROJECT_SOURCE_DIR})
-target_link_libraries(compare_layouts PRIVATE flowstitch_collector_runs)

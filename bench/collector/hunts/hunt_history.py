@@ -25,6 +25,7 @@ class HuntHistory:
     prefixes: dict[str, str]
     totals: dict[str, list[int]]  # The flows and bytes of each hunt.
     cpu_seconds: dict[str, float]  # Of each step of compaction.
+    epoch_run_bytes: int = 0
 
     def get_list_path(self, name: str) -> Path:
         return self.collectors.directory / f"{name}.txt"

@@ -101,7 +101,7 @@ def measure_hunt(
 
 
 def print_costs(history: HuntHistory) -> None:
-    sizes: Counter[str] = Counter()
+    sizes: Counter[str] = Counter({"former epoch runs": history.epoch_run_bytes})
     for path in history.collectors.get_data_directory(0).rglob("*.*"):
         sizes[path.name if path.suffix == ".rollup" else path.suffix] += path.stat().st_size
     cpu_us = {name: round(seconds * 1e6) for name, seconds in history.cpu_seconds.items()}

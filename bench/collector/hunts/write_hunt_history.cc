@@ -182,9 +182,9 @@ class HistoryWriter {
 
   void print_results() {
     if (rollup_task_.valid()) rollup_task_.get();
-    fmt::print(R"({{{},"cpu_seconds":{}}})"
+    fmt::print(R"({{{},"cpu_seconds":{},"epoch_run_bytes":{}}})"
                "\n",
-               answers_.format_members(), cpu_seconds_);
+               answers_.format_members(), cpu_seconds_, epoch_run_bytes_.load());
   }
 
  private:
@@ -260,6 +260,7 @@ class HistoryWriter {
                       [&](std::string_view pages) { bytes += pages; });
     });
     bytes.shrink_to_fit();
+    epoch_run_bytes_ += bytes.size();
     return {std::make_shared<const Run>(make_memory_run_file(SharedBytes(std::move(bytes)))),
             {epoch}};
   }
@@ -274,6 +275,7 @@ class HistoryWriter {
   LocalStore store_{*disk_};
   std::map<Epoch, uint64_t> digests_;
   std::map<std::string, double> cpu_seconds_;
+  std::atomic<uint64_t> epoch_run_bytes_ = 0;
   std::future<void> rollup_task_;
 };
 

@@ -38,8 +38,8 @@ uint64_t encode_hop(RouterId hop, RouterId router) {
 // Each function writes one ColumnGroup, which the function of BlockDecoder with its name reads.
 class BlockEncoder {
  public:
-  BlockEncoder(std::span<const RunRow* const> rows, const EpochScale& scale)
-      : rows_(rows), scale_(scale) {}
+  BlockEncoder(std::span<const RunRow* const> rows, const EncodingOptions& options)
+      : rows_(rows), scale_(options.scale), uses_bins_(options.uses_bins) {}
 
   void write_row_types(std::string& output) {
     const RunRow* previous = rows_[0];
@@ -240,25 +240,26 @@ class BlockEncoder {
   // Appends as many of sequences_ as there are `binnings`.
   void flush_sequences(std::initializer_list<Binning> binnings, std::string& output) {
     for (size_t index = 0; const Binning binning : binnings)
-      sequences_[index++].append_to(binning, output);
+      sequences_[index++].append_to(uses_bins_ ? binning : kNone, output);
   }
 
   const std::span<const RunRow* const> rows_;
   const EpochScale scale_;
+  const bool uses_bins_;
   std::array<uint8_t, kRunBlockRowCount> types_;
   std::array<SequenceWriter, 5> sequences_;
 };
 
 }  // namespace
 
-EncodedGroups encode_run_block(std::span<const RunRow* const> rows, RunOrder order,
-                               const EpochScale& scale) {
+EncodedGroups encode_run_block(std::span<const RunRow* const> rows,
+                               const EncodingOptions& options) {
   using enum ColumnGroup;
   EncodedGroups groups;
   const auto get_output = [&](ColumnGroup group) -> std::string& {
     return groups[static_cast<size_t>(group)];
   };
-  BlockEncoder encoder(rows, scale);
+  BlockEncoder encoder(rows, options);
   encoder.write_row_types(get_output(kRowTypes));
   encoder.write_leading_addresses(get_output(kLeadingAddresses));
   encoder.write_server_ports(get_output(kServerPorts));
@@ -270,7 +271,8 @@ EncodedGroups encode_run_block(std::span<const RunRow* const> rows, RunOrder ord
   encoder.write_times(get_output(kTimes));
   encoder.write_contexts(get_output(kContexts));
   encoder.write_merge_results(get_output(kMergeResults));
-  if (order == RunOrder::kByServer) encoder.write_record_details(get_output(kRecordDetails));
+  if (options.order == RunOrder::kByServer)
+    encoder.write_record_details(get_output(kRecordDetails));
   return groups;
 }
 

@@ -89,4 +89,10 @@ struct EpochScale {
   }
 };
 
+struct EncodingOptions {
+  RunOrder order = RunOrder::kByServer;
+  EpochScale scale;
+  bool uses_bins = true;  // See Binning.
+};
+
 }  // namespace flowstitch::collector

@@ -314,7 +314,7 @@ uint64_t write_epoch_run(const EpochRows& epoch, const RunWriterOptions& options
   RunFooterWriter footer;
   EpochSorter sorter(epoch, options);
   for (const RunOrder order : kRunOrders) {
-    OrderWriter writer(order, scale, options, pages, footer);
+    OrderWriter writer({order, scale, /*uses_bins=*/false}, options, pages, footer);
     sorter.write_order(order, writer);
   }
   sorter.describe_epoch(footer);

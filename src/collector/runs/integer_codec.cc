@@ -11,7 +11,7 @@
 namespace flowstitch::collector {
 namespace {
 
-enum class SequenceType : uint8_t { kConstant = 0, kVarints = 1, kBins = 2 };
+enum class SequenceType : uint8_t { kConstant = 0, kVarints = 1, kBins = 2, kPacked = 3 };
 
 constexpr size_t kMinBinnedCount = 16;
 constexpr unsigned kExactBinCount = 16;
@@ -255,6 +255,23 @@ void read_binned_values(ByteCursor& cursor, uint64_t least, std::span<uint64_t> 
     throw CorruptDataError("the bins of {} integers are malformed", output.size());
 }
 
+void write_packed_values(std::span<const uint64_t> values, uint64_t least, int shift,
+                         unsigned width, std::string& output) {
+  thread_local std::vector<char> buffer;
+  buffer.resize(std::max(buffer.size(), 8 * values.size() + 8));
+  BitWriter bits(buffer.data());
+  for (const uint64_t value : values) bits.write_bits((value - least) >> shift, width);
+  append_value(std::array{static_cast<uint8_t>(shift), static_cast<uint8_t>(width)}, output);
+  bits.append_to(output);
+}
+
+void read_packed_values(ByteCursor& cursor, uint64_t least, std::span<uint64_t> output) {
+  const unsigned shift = cursor.read_value<uint8_t>() % 64;
+  const unsigned width = cursor.read_value<uint8_t>() % 64;
+  BitReader bits(cursor);
+  for (uint64_t& value : output) value = least + (bits.read_bits(width) << shift);
+}
+
 }  // namespace
 
 void BitWriter::append_to(std::string& output) const {
@@ -269,22 +286,30 @@ BitReader::BitReader(ByteCursor& cursor)
 void encode_integers(std::span<const uint64_t> values, Binning binning, std::string& output) {
   if (values.empty()) return output.push_back(0);
   uint64_t least = UINT64_MAX;
+  uint64_t greatest = 0;
   uint64_t varying_bits = 0;
   for (const uint64_t first = values[0]; const uint64_t value : values) {
     least = std::min(least, value);
+    greatest = std::max(greatest, value);
     varying_bits |= value ^ first;
   }
-  using enum SequenceType;
-  const SequenceType type =
-      varying_bits == 0 ? kConstant : (values.size() < kMinBinnedCount ? kVarints : kBins);
-  append_varint(values.size() << 2 | static_cast<uint64_t>(type), output);
-  append_varint(least, output);
-  if (type == kBins)
-    run_with_best_instructions([&] {
-      write_binned_values(values, least, std::countr_zero(varying_bits), binning, output);
-    });
-  if (type != kVarints) return;
-  for (const uint64_t value : values) append_varint(value - least, output);
+  const auto write_header = [&](SequenceType type) {
+    append_varint(values.size() << 2 | static_cast<uint64_t>(type), output);
+    append_varint(least, output);
+  };
+  if (varying_bits == 0) return write_header(SequenceType::kConstant);
+  const int shift = std::countr_zero(varying_bits);
+  const unsigned width = std::bit_width((greatest - least) >> shift);
+  if (values.size() < kMinBinnedCount) {
+    write_header(SequenceType::kVarints);
+    for (const uint64_t value : values) append_varint(value - least, output);
+  } else if (binning == Binning::kNone && width < 64) {
+    write_header(SequenceType::kPacked);
+    run_with_best_instructions([&] { write_packed_values(values, least, shift, width, output); });
+  } else {
+    write_header(SequenceType::kBins);
+    run_with_best_instructions([&] { write_binned_values(values, least, shift, binning, output); });
+  }
 }
 
 size_t decode_integers(ByteCursor& cursor, std::span<uint64_t> output) {
@@ -305,8 +330,10 @@ size_t decode_integers(ByteCursor& cursor, std::span<uint64_t> output) {
     case SequenceType::kBins:
       run_with_best_instructions([&] { read_binned_values(cursor, least, output); });
       return count;
+    case SequenceType::kPacked:
+      run_with_best_instructions([&] { read_packed_values(cursor, least, output); });
   }
-  throw CorruptDataError("a sequence of integers has the unknown type {}", header & 3);
+  return count;
 }
 
 }  // namespace flowstitch::collector

@@ -16,6 +16,7 @@ namespace flowstitch::collector {
 inline constexpr size_t kDecoderPaddingSize = 16;
 
 enum class Binning {
+  kNone,            // One width for all values. It takes a fifth of the time.
   kMagnitudes,      // Bins by the logarithm of the distance from the least value.
   kFrequentValues,  // Also gives each frequent value a bin of its own.
 };

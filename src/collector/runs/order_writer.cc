@@ -57,12 +57,12 @@ size_t OrderWriter::write_stripes(std::span<const RunRow* const> rows, bool is_l
   std::vector<StripeEntry> entries(stripes.size());
   run_tasks(stripes.size(), options_.threads, [&](size_t index, size_t /*thread_index*/) {
     check_not_cancelled(options_.cancellation);
-    contents[index] = encode_stripe(stripes[index], order_, scale_, entries[index]);
+    contents[index] = encode_stripe(stripes[index], encoding_, entries[index]);
   });
   for (size_t index = 0; index < stripes.size(); ++index) {
     entries[index].offset = pages_.get_offset();
     pages_.append_payload(contents[index]);
-    footer_.add_stripe(order_, entries[index]);
+    footer_.add_stripe(encoding_.order, entries[index]);
   }
   return begin;
 }

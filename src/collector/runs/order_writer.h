@@ -20,9 +20,9 @@ std::vector<Conversation> choose_splitters(std::vector<Conversation> samples,
 class OrderWriter {
  public:
   // The references must outlive the writer.
-  OrderWriter(RunOrder order, const EpochScale& scale, const RunWriterOptions& options,
-              PageWriter& pages, RunFooterWriter& footer)
-      : order_(order), scale_(scale), options_(options), pages_(pages), footer_(footer) {}
+  OrderWriter(const EncodingOptions& encoding, const RunWriterOptions& options, PageWriter& pages,
+              RunFooterWriter& footer)
+      : encoding_(encoding), options_(options), pages_(pages), footer_(footer) {}
 
   // Each partition's conversations follow those of all earlier ones. May move from the rows.
   void add_partitions(std::span<const std::span<RunRow>> partitions);
@@ -32,8 +32,7 @@ class OrderWriter {
   // Returns the number of rows written. Only the last call may write an incomplete last stripe.
   size_t write_stripes(std::span<const RunRow* const> rows, bool is_last_call);
 
-  const RunOrder order_;
-  const EpochScale scale_;
+  const EncodingOptions encoding_;
   const RunWriterOptions& options_;
   PageWriter& pages_;
   RunFooterWriter& footer_;

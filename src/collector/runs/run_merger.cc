@@ -149,7 +149,7 @@ uint64_t merge_runs(std::span<const RunInput> inputs, const RunWriterOptions& op
   PageWriter pages(sink);
   RunFooterWriter footer;
   for (const RunOrder order : kRunOrders) {
-    OrderWriter writer(order, scale, options, pages, footer);
+    OrderWriter writer({order, scale}, options, pages, footer);
     merge_order(inputs, order, scale.first_epoch, options, writer);
   }
   for (const auto& [epoch, run] : runs)

@@ -32,6 +32,7 @@ struct EpochRows {
       visit_batch;
 };
 
+// The result is usually merged within an hour, so it is compressed less.
 uint64_t write_epoch_run(const EpochRows& epoch, const RunWriterOptions& options,
                          const RunSink& sink);
 

@@ -31,8 +31,8 @@ void visit_stored_groups(RunOrder order, size_t block_count, Visitor visit) {
 
 }  // namespace
 
-std::string encode_stripe(std::span<const RunRow* const> rows, RunOrder order,
-                          const EpochScale& scale, StripeEntry& entry) {
+std::string encode_stripe(std::span<const RunRow* const> rows, const EncodingOptions& options,
+                          StripeEntry& entry) {
   entry = {.first_address = rows.front()->conversation.leading,
            .last_address = rows.back()->conversation.leading,
            .row_count = rows.size()};
@@ -41,7 +41,7 @@ std::string encode_stripe(std::span<const RunRow* const> rows, RunOrder order,
   for (uint64_t previous_high = entry.first_address.high; !rows.empty();) {
     const auto block = rows.first(std::min<size_t>(rows.size(), kRunBlockRowCount));
     rows = rows.subspan(block.size());
-    blocks.push_back(encode_run_block(block, order, scale));
+    blocks.push_back(encode_run_block(block, options));
     uint16_t min_client_port = UINT16_MAX;
     for (const RunRow* row : block)
       min_client_port = std::min(min_client_port, get_client_port(row->conversation.transport));
@@ -55,7 +55,7 @@ std::string encode_stripe(std::span<const RunRow* const> rows, RunOrder order,
     for (const std::string& group : blocks.back()) append_varint(group.size(), output);
   }
   entry.directory_size = output.size();
-  visit_stored_groups(order, blocks.size(), [&](size_t block_index, size_t group) {
+  visit_stored_groups(options.order, blocks.size(), [&](size_t block_index, size_t group) {
     output += blocks[block_index][group];
     if (group == static_cast<size_t>(ColumnGroup::kLeadingAddresses))
       entry.address_end = output.size();

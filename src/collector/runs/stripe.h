@@ -25,8 +25,8 @@ struct StripeEntry {
 };
 
 // `rows` are 1 to kStripeRowCount sorted rows of one IP version. Sets `entry` except its offset.
-std::string encode_stripe(std::span<const RunRow* const> rows, RunOrder order,
-                          const EpochScale& scale, StripeEntry& entry);
+std::string encode_stripe(std::span<const RunRow* const> rows, const EncodingOptions& options,
+                          StripeEntry& entry);
 
 struct BlockEntry {
   Conversation first_key;

@@ -37,7 +37,7 @@ TEST(IntegerCodecTest, RandomSequencesAreDecodedExactly) {
   for (int round = 0; round < 3000; ++round) {
     const std::vector<uint64_t> values = draw_values(random);
     std::string bytes;
-    encode_integers(values, static_cast<Binning>(round % 2), bytes);
+    encode_integers(values, static_cast<Binning>(round % 3), bytes);
     ASSERT_EQ(decode_all(bytes, values.size()), values) << round;
   }
 }
@@ -57,7 +57,7 @@ TEST(IntegerCodecTest, MalformedInputThrowsOrGivesValues) {
   for (int round = 0; round < 3000; ++round) {
     const std::vector<uint64_t> values = draw_values(random);
     std::string bytes;
-    encode_integers(values, Binning::kFrequentValues, bytes);
+    encode_integers(values, static_cast<Binning>(round % 3), bytes);
     bytes[random() % bytes.size() >> random() % 6] = static_cast<char>(random());
     try {
       EXPECT_LE(decode_all(bytes, values.size()).size(), values.size());

@@ -224,7 +224,7 @@ TEST_F(RunTest, BytesDoNotDependOnThreadsMemoryOrIntermediateRuns) {
   const RunWriterOptions options{.threads = {3}, .memory_bytes = 1 << 20};
   const RunInput second = write_epoch(kEpochs[1], options);
   const std::string second_bytes = bytes_;
-  write_run(merge_runs, std::vector<RunInput>{{run, {kEpochs[1]}}});
+  write_epoch(kEpochs[1]);
   EXPECT_TRUE(bytes_ == second_bytes);
   write_run(merge_runs, std::vector<RunInput>{second, {run, {kEpochs[0], kEpochs[2]}}}, options);
   EXPECT_TRUE(bytes_ == expected);
