@@ -40,14 +40,15 @@ MergeValues compute_merge_values(const FlowRow& record, const FlowRow* flow) {
 class SourceBatch {
  public:
   SourceBatch(const EpochRows& epoch, size_t index)
-      : reader_(epoch.batches[index].content.view()),
-        description_{.info = reader_.get_info(),
-                     .size = epoch.batches[index].content.size(),
-                     .record_count = reader_.get_record_count(),
-                     .has_ttls = reader_.has_ttls()} {
-    reader_.load_all_sections();
+      : content_(epoch.batches[index].content.view()) {
+    const BatchReader reader = open_reader();
+    reader.load_all_sections();
+    description_ = {.info = reader.get_info(),
+                    .size = content_.size(),
+                    .record_count = reader.get_record_count(),
+                    .has_ttls = reader.has_ttls()};
     for (size_t earlier = index;
-         earlier-- > 0 && epoch.batches[earlier].id.source == reader_.get_info().router;)
+         earlier-- > 0 && epoch.batches[earlier].id.source == reader.get_info().router;)
       ++ordinal_;
     epoch.visit_batch(index, RowKind::kRecords, [&](RowChunk& records) {
       epoch.visit_batch(index, RowKind::kFlows,
@@ -56,7 +57,12 @@ class SourceBatch {
   }
 
   const RunBatch& get_description() const { return description_; }
-  NumericKey read_key(uint32_t row) const { return reader_.read_key(row); }
+  // It copies what it reads, because a mapped file that fails meanwhile would raise SIGBUS.
+  BatchReader open_reader() const {
+    BatchReader reader(content_);
+    reader.enable_section_copies();
+    return reader;
+  }
   void add_counts(RunEpoch& epoch) const {
     epoch.record_count += description_.record_count;
     epoch.flow_count += flow_count_;
@@ -66,6 +72,7 @@ class SourceBatch {
   // Adds the number of rows of each partition to `row_counts`.
   void assign_partitions(RunOrder order, std::span<const Conversation> splitters,
                          std::span<uint32_t> row_counts) {
+    const BatchReader reader = open_reader();
     partitions_.assign(description_.record_count, kNoPartition);
     const auto assign_row = [&](uint32_t row, size_t partition) {
       partitions_[row] = partition;
@@ -76,23 +83,23 @@ class SourceBatch {
     };
     if (order == RunOrder::kLargeFlows) {
       for (uint32_t row = 0; row < states_.size(); ++row) {
-        if (states_[row] & kIsLarge) assign_row(row, find_partition(reader_.read_key(row)));
+        if (states_[row] & kIsLarge) assign_row(row, find_partition(reader.read_key(row)));
       }
       return;
     }
-    const std::array dictionaries = {read_dictionary(reader_.get_sources(), splitters),
-                                     read_dictionary(reader_.get_destinations(), splitters)};
+    const std::array dictionaries = {read_dictionary(reader.get_sources(), splitters),
+                                     read_dictionary(reader.get_destinations(), splitters)};
     ValueBlock destinations, src_ports, dst_ports, protocols;
     for (uint32_t begin = 0; begin < states_.size(); begin += kBlockSize) {
       const uint32_t count = std::min<size_t>(kBlockSize, states_.size() - begin);
-      reader_.get_column(BatchColumn::kDestinationIndex)
+      reader.get_column(BatchColumn::kDestinationIndex)
           .read_range(begin, count, destinations.data());
-      reader_.get_column(BatchColumn::kSourcePort).read_range(begin, count, src_ports.data());
-      reader_.get_column(BatchColumn::kDestinationPort).read_range(begin, count, dst_ports.data());
-      reader_.get_column(BatchColumn::kProtocol).read_range(begin, count, protocols.data());
+      reader.get_column(BatchColumn::kSourcePort).read_range(begin, count, src_ports.data());
+      reader.get_column(BatchColumn::kDestinationPort).read_range(begin, count, dst_ports.data());
+      reader.get_column(BatchColumn::kProtocol).read_range(begin, count, protocols.data());
       for (uint32_t index = 0; index < count; ++index) {
         const std::array entries = {
-            &dictionaries[0][reader_.get_source_index(begin + index)],
+            &dictionaries[0][reader.get_source_index(begin + index)],
             &dictionaries[1][std::min(destinations[index], dictionaries[1].size() - 1)]};
         const NumericKey key{
             entries[0]->address, entries[1]->address, static_cast<uint16_t>(src_ports[index]),
@@ -107,6 +114,7 @@ class SourceBatch {
   // Writes each row of partition `first_partition` + i to `*outputs[i]++`.
   void read_rows(RunOrder order, size_t first_partition, std::span<RunRow*> outputs,
                  std::span<FlowRecord> records) {
+    const BatchReader reader = open_reader();
     std::array<uint32_t, kBlockSize> rows;
     FlowKey previous_key{.ip_version = 0};
     uint64_t repeat_count = 0;
@@ -117,7 +125,7 @@ class SourceBatch {
         rows[count] = row;
         count += partitions_[row] - first_partition < outputs.size();
       }
-      if (count > 0) reader_.read_records({rows.data(), count}, records.data());
+      if (count > 0) reader.read_records({rows.data(), count}, records.data());
       for (size_t index = 0; index < count; ++index) {
         if (index + kOutputPrefetchDistance < count) {
           const RunRow* later =
@@ -209,7 +217,7 @@ class SourceBatch {
     output.tcp_flags ^= values[kToggledFlags];
   }
 
-  BatchReader reader_;
+  std::string_view content_;
   RunBatch description_;
   uint32_t ordinal_ = 0;
   uint64_t flow_count_ = 0;
@@ -291,8 +299,9 @@ class EpochSorter {
     std::vector<Conversation> samples;
     for (uint64_t row = 0; const auto& batch : batches_) {
       const uint32_t row_count = batch->get_description().record_count;
+      const BatchReader reader = batch->open_reader();
       for (; row < row_count; row += step)
-        samples.push_back(make_conversation(batch->read_key(row), order));
+        samples.push_back(make_conversation(reader.read_key(row), order));
       row -= row_count;
     }
     return choose_splitters(std::move(samples), partition_count);
