@@ -227,10 +227,12 @@ void Compactor::run_agreed_step(const Round& round) {
          stop = stop_source_.get_token()] {
           return adopt_candidate(store, period, name, threads, stop);
         },
-        [this, period](int64_t, bool is_adopted) {
+        [this, period](int64_t now_us, bool is_adopted) {
           adopted_run_count_ += is_adopted ? 1 : 0;
           // The peers have probably adopted this period or the next newer one meanwhile.
-          find_work(is_adopted ? period.last + 1 + options_.period_epoch_count : period.first);
+          find_work(is_adopted ? std::min(period.last + 1 + options_.period_epoch_count,
+                                          get_due_end(now_us))
+                               : period.first);
         });
   }
   const std::vector<ObjectId> ids = intersect_ids(

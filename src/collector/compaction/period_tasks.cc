@@ -126,10 +126,9 @@ bool is_ready_for_deletion(LocalStore& store, const Period& period, const std::s
   if (!store.get_disk().try_lock_directory(kBackupLockDirectory)) return false;
   SavedRuns& runs = store.get_runs();
   for (const RunName& name : runs.list_runs(period.first, period.last)) {
-    for (uint64_t page = 0; page < name.page_count && runs.is_intact(name);
-         page += kPagesPerChunk) {
+    for (RunScan scan(name); !scan.is_finished() && runs.is_intact(name);) {
       check_not_cancelled(stop);
-      runs.read_chunk(name, page, name.page_count);
+      runs.verify_next_chunk(scan);
     }
   }
   return true;

@@ -45,14 +45,13 @@ PageRanges verify_and_save_copy(LocalStore& store, const RunName& name,
   Disk& disk = store.get_disk();
   const std::string path = get_partial_run_path(name);
   disk.sync_file(path);
-  PageRanges missing_pages{{0, name.page_count}};
-  for (uint64_t first_page = 0; first_page < name.page_count; first_page += kPagesPerChunk) {
+  RunScan scan(name);
+  while (!scan.is_finished()) {
     check_not_cancelled(stop);
-    const uint64_t end_page = std::min(name.page_count, first_page + kPagesPerChunk);
-    missing_pages = subtract_ranges(
-        missing_pages, find_valid_pages(read_pages(disk, path, first_page, end_page), first_page));
+    scan.add_chunk(read_pages(disk, path, scan.get_next_page(), scan.get_chunk_end()));
   }
-  if (!missing_pages.empty()) return missing_pages;
+  if (PageRanges missing_pages = scan.list_damaged_pages(); !missing_pages.empty())
+    return missing_pages;
   if (read_run_summary(open_disk_run_file(disk, path, name.page_count)).name != name) {
     throw Error("{} has the content of another run", path);
   }

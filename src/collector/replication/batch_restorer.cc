@@ -49,6 +49,9 @@ EpochSnapshotPointer BatchRestorer::load_batches(const EpochSnapshotPointer& sna
         listed_ids = unite_ids(listed_ids, runs.list_batches(name, epoch, epoch));
       } catch (const CorruptDataError& cause) {
         error = cause.what();
+        // No page has failed its checksum, so one may belong to another run.
+        for (RunScan scan(name); !scan.is_finished() && runs.is_intact(name);)
+          runs.verify_next_chunk(scan);
       }
     }
     if (runs.list_runs(epoch, epoch) != names) continue;  // A successor has replaced a run.

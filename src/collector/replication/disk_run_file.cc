@@ -7,6 +7,14 @@
 namespace flowstitch::collector {
 namespace {
 
+// The end of the last page's payload, which states the content's checksum.
+constexpr size_t kRunTrailerSize = 32;
+
+const RunSink& get_discarding_sink() {
+  static const RunSink sink = [](std::string_view) {};
+  return sink;
+}
+
 std::string read_or_empty(Disk& disk, const std::string& path, uint64_t offset, size_t size) {
   try {
     return disk.read_at(path, offset, size);
@@ -55,6 +63,27 @@ PageRanges find_valid_pages(std::string_view pages, uint64_t first_page) {
     pages.remove_prefix(kRunPageSize);
   }
   return normalize_ranges(std::move(valid_pages));
+}
+
+RunScan::RunScan(const RunName& name) : name_(name), checksum_writer_(get_discarding_sink()) {}
+
+void RunScan::add_chunk(std::string_view pages) {
+  const uint64_t end_page = get_chunk_end();
+  damaged_pages_ =
+      unite_ranges(damaged_pages_,
+                   subtract_ranges({{next_page_, end_page}}, find_valid_pages(pages, next_page_)));
+  for (uint64_t page = next_page_; page < end_page && damaged_pages_.empty(); ++page) {
+    const size_t size = kPagePayloadSize - (page + 1 == name_.page_count ? kRunTrailerSize : 0);
+    checksum_writer_.append_payload(pages.substr((page - next_page_) * kRunPageSize, size));
+  }
+  next_page_ = end_page;
+}
+
+PageRanges RunScan::list_damaged_pages() const {
+  if (!is_finished() || !damaged_pages_.empty() ||
+      checksum_writer_.compute_checksum() == name_.checksum)
+    return damaged_pages_;
+  return {{0, name_.page_count}};
 }
 
 std::string read_pages(Disk& disk, const std::string& path, uint64_t first_page,

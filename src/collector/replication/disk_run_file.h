@@ -1,6 +1,7 @@
 // Reads the pages of a run through a Disk.
 #pragma once
 
+#include "collector/replication/run_name.h"
 #include "collector/runs/run_file.h"
 #include "common/base/hash_ranges.h"
 #include "common/storage/disk.h"
@@ -18,6 +19,29 @@ RunFilePointer open_disk_run_file(Disk& disk, const std::string& path, uint64_t 
 
 // Those among `pages` that pass their checksum. The first has the index `first_page`.
 PageRanges find_valid_pages(std::string_view pages, uint64_t first_page);
+
+// Follows a read of a whole run in chunks. A page of another run passes its own checksum, but
+// changes that of the content.
+class RunScan {
+ public:
+  explicit RunScan(const RunName& name);
+
+  const RunName& get_name() const { return name_; }
+  uint64_t get_next_page() const { return next_page_; }
+  uint64_t get_chunk_end() const { return std::min(next_page_ + kPagesPerChunk, name_.page_count); }
+  bool is_finished() const { return next_page_ == name_.page_count; }
+  // `pages` are what could be read of [get_next_page(), get_chunk_end()).
+  void add_chunk(std::string_view pages);
+  // Those that fail their checksum, or all pages if a finished scan has found no other damage but
+  // the wrong content.
+  PageRanges list_damaged_pages() const;
+
+ private:
+  RunName name_;
+  uint64_t next_page_ = 0;
+  PageRanges damaged_pages_;
+  PageWriter checksum_writer_;
+};
 
 // Empty if the file is unreadable.
 std::string read_pages(Disk& disk, const std::string& path, uint64_t first_page, uint64_t end_page);

@@ -11,8 +11,6 @@ namespace {
 
 constexpr uint32_t kFormatVersion = 1;
 
-std::string get_index_path(Epoch epoch) { return get_epoch_directory(epoch) + "/index"; }
-
 void check_index(bool is_valid) {
   if (!is_valid) throw Error("an index file is damaged");
 }
@@ -63,6 +61,8 @@ IndexEntries decode_entries(const pb::IndexEntries& columns) {
 }  // namespace
 
 std::string get_epoch_directory(Epoch epoch) { return fmt::format("epochs/{}", epoch); }
+
+std::string get_index_path(Epoch epoch) { return get_epoch_directory(epoch) + "/index"; }
 
 std::optional<EpochIndex> read_index_file(Disk& disk, Epoch epoch, IndexParts parts) {
   try {

@@ -51,6 +51,7 @@ struct EpochIndex {
 enum class IndexParts { kWithoutEntries, kAll };
 
 std::string get_epoch_directory(Epoch epoch);
+std::string get_index_path(Epoch epoch);
 
 // Empty if the file is missing, unreadable, damaged or of another format version.
 std::optional<EpochIndex> read_index_file(Disk& disk, Epoch epoch, IndexParts parts);

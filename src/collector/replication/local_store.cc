@@ -637,8 +637,10 @@ bool LocalStore::replace_batches(Epoch epoch, std::span<const ObjectId> batch_id
   for (const auto& [former_segment, former_size] : index->segment_sizes) {
     disk_.remove_path(get_segment_path(epoch, former_segment));
   }
-  if (const std::optional<EpochIndex> new_index = copy_index(epoch))
+  if (const std::optional<EpochIndex> new_index = copy_index(epoch)) {
     write_index_file(disk_, epoch, *new_index);
+    disk_.sync_file(get_index_path(epoch));  // Without it, the epoch would count as just written.
+  }
   return true;
 }
 

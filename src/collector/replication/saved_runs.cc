@@ -53,10 +53,20 @@ bool SavedRuns::is_intact(const RunName& name) const {
 }
 
 RunFilePointer SavedRuns::open_file(const RunName& name, int64_t repair_timeout_us) {
-  return open_disk_run_file(disk_, get_run_path(name), name.page_count,
-                            [this, name, repair_timeout_us](uint64_t page_index) {
-                              return repair_page(name, page_index, repair_timeout_us);
-                            });
+  RunFilePointer file =
+      open_disk_run_file(disk_, get_run_path(name), name.page_count,
+                         [this, name, repair_timeout_us](uint64_t page_index) {
+                           return repair_page(name, page_index, repair_timeout_us);
+                         });
+  try {
+    if (Run(file).get_content_checksum() == name.checksum) return file;
+  } catch (const DamagedPageError&) {
+    throw;
+  } catch (const CorruptDataError& error) {
+    log_warning("cannot open {}: {}", get_run_path(name), error.what());
+  }
+  add_damage(name, {{0, name.page_count}});
+  throw CorruptDataError("{} has other content than its name states", get_run_path(name));
 }
 
 std::vector<ObjectId> SavedRuns::list_batches(const RunName& name, Epoch first, Epoch last) {
@@ -96,7 +106,21 @@ std::string SavedRuns::read_chunk(const RunName& name, uint64_t first_page, uint
       subtract_ranges({{first_page, end_page}}, find_valid_pages(pages, first_page));
   if (!damaged_pages.empty())
     add_damage(name, unite_ranges(damaged_pages, find_absent_pages(name)));
+  for (const auto& [begin, end] : intersect_ranges(
+           list_damaged_pages()[name], {{first_page, first_page + pages.size() / kRunPageSize}})) {
+    std::fill_n(&pages[(begin - first_page) * kRunPageSize], (end - begin) * kRunPageSize, '\0');
+  }
   return pages;
+}
+
+uint64_t SavedRuns::verify_next_chunk(RunScan& scan) {
+  const RunName& name = scan.get_name();
+  const bool was_intact = scan.list_damaged_pages().empty();
+  const std::string pages = read_chunk(name, scan.get_next_page(), scan.get_chunk_end());
+  scan.add_chunk(pages);
+  if (was_intact && scan.is_finished() && is_intact(name))
+    add_damage(name, scan.list_damaged_pages());
+  return pages.size();
 }
 
 bool SavedRuns::repair_page(const RunName& name, uint64_t page_index, int64_t timeout_us) {

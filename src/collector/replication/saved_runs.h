@@ -30,7 +30,7 @@ class SavedRuns {
   uint64_t get_damage_count() const { return damage_count_; }
 
   // A read of a damaged page records the damage, and waits up to `repair_timeout_us` for its
-  // repair.
+  // repair. Throws CorruptDataError.
   RunFilePointer open_file(const RunName& name, int64_t repair_timeout_us = 0);
   // The sorted batches in [first, last]. Throws CorruptDataError.
   std::vector<ObjectId> list_batches(const RunName& name, Epoch first, Epoch last);
@@ -38,8 +38,11 @@ class SavedRuns {
   std::vector<ObjectId> list_intact_batches(Epoch first, Epoch last);
   // Of the batch before it was replaced. Empty unless a readable run lists it.
   std::optional<uint64_t> find_batch_size(const ObjectId& id);
-  // Reads up to kPagesPerChunk pages, and records those that are damaged.
+  // Reads up to kPagesPerChunk pages, and records those that are damaged. In the result, they fail
+  // their checksums.
   std::string read_chunk(const RunName& name, uint64_t first_page, uint64_t end_page);
+  // The same for the next chunk of `scan`. Returns its size.
+  uint64_t verify_next_chunk(RunScan& scan);
   // Verifies the pages around `page_index`, and waits for their repair. Returns true if that page
   // is intact, and false after the timeout or if the run has been removed.
   bool repair_page(const RunName& name, uint64_t page_index, int64_t timeout_us);

@@ -41,13 +41,11 @@ uint64_t Scrubber::verify_next_objects() {
 }
 
 uint64_t Scrubber::verify_next_pages() {
-  const RunName name = runs_.back();
-  const uint64_t byte_count =
-      store_.get_runs().read_chunk(name, next_page_, name.page_count).size();
-  next_page_ += kPagesPerChunk;
-  if (next_page_ >= name.page_count) {
+  if (!run_scan_) run_scan_.emplace(runs_.back());
+  const uint64_t byte_count = store_.get_runs().verify_next_chunk(*run_scan_);
+  if (run_scan_->is_finished()) {
     runs_.pop_back();
-    next_page_ = 0;
+    run_scan_.reset();
   }
   return byte_count;
 }

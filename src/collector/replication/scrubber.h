@@ -27,7 +27,7 @@ class Scrubber {
   Epoch end_ = 0;              // The pass has yet to list the epochs before this one.
   std::vector<ObjectId> ids_;  // The unverified objects of epoch `end_`.
   std::vector<RunName> runs_;  // The unverified runs that this epoch has brought into the pass.
-  uint64_t next_page_ = 0;     // Of the last of them.
+  std::optional<RunScan> run_scan_;  // Of the last of them.
   std::vector<ObjectRecord> omitted_objects_;
 };
 

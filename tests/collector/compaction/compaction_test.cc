@@ -38,10 +38,12 @@ TEST_F(CompactionTest, ReplacesBatchesWithoutChangingDigestsOrRecords) {
 
 TEST_F(CompactionTest, LeavesRecentPeriodsAlone) {
   constexpr Epoch kRecentStart = kPeriodStart + 9 * kPeriodEpochCount;
+  save_period(kRecentStart - kPeriodEpochCount);
   save_period(kRecentStart);
   for (const uint16_t index : {0, 1, 2}) write_candidate(index, kRecentStart);
-  run_for(2 * kSecondUs);
-  EXPECT_TRUE(list_runs(0).empty());
+  ASSERT_TRUE(compact_period(kRecentStart - kPeriodEpochCount));
+  run_for(kSecondUs);
+  EXPECT_EQ(list_runs(0).size(), 1);
   EXPECT_TRUE(run_until([&] { return is_compacted(kRecentStart); }));
 }
 

@@ -50,6 +50,29 @@ TEST_F(RunRepairTest, RestoresARunThatIsRemovedWithOrWithoutARestart) {
   EXPECT_TRUE(wait_for_all_records(1));
 }
 
+// Each of its pages passes its own checksum.
+TEST_F(RunRepairTest, RepairsPagesOfAnotherRunAndDoesNotCopyThem) {
+  save_period(kPeriodStart + kPeriodEpochCount, 1900);
+  ASSERT_TRUE(compact_period() && compact_period(kPeriodStart + kPeriodEpochCount));
+  const std::string path = get_path(0);
+  const SharedBytes original = disks[0].map_file(path);
+  const SharedBytes other = disks[0].map_file(get_run_path(list_runs(0).at(1)));
+  const auto is_restored = [&](uint16_t index) {
+    return disks[index].get_used_bytes(path) > 0 &&
+           disks[index].map_file(path).view() == original.view();
+  };
+  disks[0].write_at(path, 0, other.view());
+  EXPECT_TRUE(wait_for_all_records(0));
+  EXPECT_TRUE(is_restored(0));
+
+  disks[1].write_at(path, 0, other.view().substr(0, kRunPageSize));
+  wipe_replica(0);
+  run_for(3 * kSecondUs);
+  EXPECT_TRUE(is_restored(0) || disks[0].get_used_bytes(path) == 0);
+  start_replica(1);
+  EXPECT_TRUE(run_until([&] { return is_restored(0) && is_restored(1); }));
+}
+
 TEST_F(RunRepairTest, GivesUpADamagedRunThatNoPeerHas) {
   write_candidate(0);
   run_for(2 * kSecondUs);
