@@ -38,6 +38,7 @@ constexpr double kMaxFloodBytesPerFlow = 256;
 // 2. Its flows have one packet, long after real ones would have had a second.
 constexpr double kMaxFloodPacketsPerFlow = 1.25;
 constexpr double kMinPacketTestDuration = 2 * kReviewInterval;
+constexpr double kMinUniformPacketTestDuration = 1.0 / 64;  // If they also have one length.
 // 3. It has many budgets of flows per epoch, and more than a surge of all of the router's traffic.
 constexpr double kOverwhelmingBudgetFactor = 16;
 constexpr double kOverwhelmingTrafficFactor = 4;
@@ -233,7 +234,7 @@ bool FloodDetector::has_flood_traffic(const TrackedPrefix& tracked, double thres
       has_one_length && first_packets.length <= kMaxFloodBytesPerFlow &&
       byte_count <= kMaxFloodBytesPerFlow * flow_count + usual_share * usual_counts_.byte_count;
   const bool has_single_packets =
-      duration >= kMinPacketTestDuration &&
+      duration >= (has_one_length ? kMinUniformPacketTestDuration : kMinPacketTestDuration) &&
       packet_count <= kMaxFloodPacketsPerFlow * flow_count +
                           (has_one_length ? usual_share * usual_counts_.packet_count : 0);
   const double overwhelming_rate = std::max(kOverwhelmingBudgetFactor * record_budget_,

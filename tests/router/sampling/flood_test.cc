@@ -151,7 +151,7 @@ TEST(FloodTest, CostsAnOverloadedTableLessThanHalfAPoint) {
 
 TEST(FloodTest, FindsFloodsOfLargeOrRepeatedPackets) {
   for (const auto& [budgets, packet_count, ip_length] :
-       {std::tuple(0.5, 1, 1400), std::tuple(5.0, 3, 60), std::tuple(40.0, 2, 1400)}) {
+       {std::tuple(8.0, 1, 1400), std::tuple(5.0, 3, 60), std::tuple(40.0, 2, 1400)}) {
     TrafficSource flood = make_flood(kVictim, budgets);
     flood.packet_count = packet_count;
     flood.ip_length = ip_length;
@@ -160,6 +160,16 @@ TEST(FloodTest, FindsFloodsOfLargeOrRepeatedPackets) {
     EXPECT_EQ(router.list_prefixes(), std::vector{kVictim}) << budgets;
     EXPECT_EQ(router.compute_recorded_share(0), 1) << budgets;
   }
+}
+
+TEST(FloodTest, FindsAFloodOfSinglePacketsOfAnyLength) {
+  std::vector<TrafficSource> sources = {make_usual_source(0.5)};
+  for (uint32_t ip_length = 60; ip_length < 1400; ip_length += 200)
+    sources.emplace_back(make_flood(kVictim, 0.3, 1.2)).ip_length = ip_length;
+  FloodedRouter router(sources);
+  router.run_epochs(2);
+  EXPECT_EQ(router.list_prefixes(), std::vector{kVictim});
+  EXPECT_EQ(router.compute_recorded_share(0), 1);
 }
 
 TEST(FloodTest, FindsSimultaneousFloodsAndGivesEachItsOwnShare) {
