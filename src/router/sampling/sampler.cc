@@ -70,9 +70,17 @@ void Sampler::set_claims(std::vector<EffectiveClaim> claims) {
   for (const EffectiveClaim& claim : claims_) sets.push_back(&claim.ranges);
   selection_ = Selection(sets, contexts_);
   for (EffectiveClaim& claim : claims_) claim.ranges.clear();  // The selection has a copy.
+  count_optional_records();
+}
+
+// Those of floods are left out, because they are evicted without this count.
+void Sampler::count_optional_records() {
   optional_record_count_ = 0;
   if (std::ranges::count(claims_, ClaimState::kOptional, &EffectiveClaim::state) == 0) return;
-  table_.visit_slots([&](SlotIndex slot) { optional_record_count_ += is_record_optional(slot); });
+  table_.visit_slots([&](SlotIndex slot) {
+    optional_record_count_ +=
+        is_record_optional(slot) && !shedder_.is_flood_flow(table_.get_key(slot));
+  });
 }
 
 const EffectiveClaim* Sampler::find_claim(ContextIndex context, uint32_t position) const {
@@ -388,7 +396,8 @@ inline void Sampler::admit_owned_flow(const CountedPacket& packet, ContextIndex 
   if (claim.state == ClaimState::kStandby) return admit_standby_entry(packet, context, hash);
   if (claim.state != ClaimState::kRevoked &&
       admit_flow(packet, context, hash, claim.version, claim.is_evicted)) {
-    optional_record_count_ += claim.state == ClaimState::kOptional;
+    optional_record_count_ +=
+        claim.state == ClaimState::kOptional && !shedder_.is_flood_flow(packet.parsed.key);
   }
 }
 

@@ -186,6 +186,7 @@ class Sampler {
   void predict_slots();
   void count_new_flows();
   void count_entering_packets();
+  void count_optional_records();
   void start_flood_epoch();
   // Removes the packets of floods from `new_flows_`.
   void count_flood_packets();

@@ -45,8 +45,10 @@ void Sampler::detect_floods() {
         traffic.flow_count = std::max(traffic.flow_count - count, 0.0);
         traffic.new_flow_count -= count;
       });
+  if (flood_detector_.get_floods().size() == former_count) return;
   for (const Flood& flood : flood_detector_.get_floods().subspan(former_count))
     shedder_.add_flood(table_, flood);
+  count_optional_records();
 }
 
 }  // namespace flowstitch::router

@@ -51,6 +51,7 @@ class Shedder {
   void add_flood(FlowTable& table, const Flood& flood);
   // As FloodShedder::evict_flows.
   bool evict_flood_flows(FlowTable& table);
+  bool is_flood_flow(const FlowKey& key) const { return floods_.find_flood(key) != nullptr; }
   uint32_t count_evictable_flood_records() const { return floods_.count_evictable_records(); }
 
   bool is_in_reserve(const FlowTable& table, SlotIndex slot) const {

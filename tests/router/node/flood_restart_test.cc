@@ -92,6 +92,15 @@ TEST_F(FloodRestartTest, ManifestAndLoadReportStateTheFloodApart) {
   expect_isolation(700);
 }
 
+TEST_F(FloodRestartTest, LoadReportCountsNoEvictedFloodFlowAsOptional) {
+  run_traffic(0, 1000);
+  send_versions(1000, {{2, kLowerHalf, 1000}});
+  run_traffic(1000, 3900);
+  const auto report =
+      std::ranges::find_if(reports_.rbegin(), reports_.rend(), &pb::RouterReport::has_load);
+  EXPECT_NEAR(report->load().record_count(), 175 + 507 / 2, 40);
+}
+
 TEST_F(FloodRestartTest, ResumedEpochKeepsTheFloodAndItsShare) {
   run_traffic(0, 3000);
   restart_router(3200, {});
