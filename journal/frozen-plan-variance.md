@@ -43,7 +43,7 @@ In the four whole runs, the worst epoch missed 19.4% to 26.5% with 0.6.0 and 20.
 
 **The controller is therefore unchanged.** Repeating one seed does not measure this variance, because it largely repeats the plans too. Compare controllers over seeds and shifted faults.
 
-## An open defect that these runs found
+## A defect that these runs found
 
 With frozen routers and an overload, the decision for the boundary can choose a plan with far wider gaps than its worst path needs. With only link events before the partition and seed 1, it
 replaced a plan of about 0.30 on the worst path and 88% in total by one of 0.51 and 65%. The objective prefers that, but a later search from it reached 0.56 and 90%.
@@ -63,4 +63,12 @@ decision counts as converged. Neither experiment was kept:
 - The first still chose the plan of 65%, so that plan is probably not a level plan. In 24 single solves on a mesh of 12 routers, it lowered the total by up to 4 points.
 - The second chose it in two runs, which then missed 14.8% and 20.3%. Its repair came only after the boundary.
 
-The next option is to give the linear program the frozen ranges as fixed owners.
+**The fix gives the solve the frozen ranges as fixed owners.** The slice search already supported that. The simplex stage is skipped, because it lays out all slices anew.
+On four meshes of 16 routers, with a quarter frozen and a 14-fold surge, the decision's worst path and total were:
+
+| Seed | 1 | 2 | 3 | 4 |
+|---|--:|--:|--:|--:|
+| Before | 0.29, 53.5% | 0.63, 95.3% | 0.27, 49.2% | 0.24, 50.5% |
+| After | 0.48, 63.7% | 0.77, 94.7% | 0.33, 55.4% | 0.38, 53.4% |
+
+`BoundaryPlanAroundFrozenRoutersLeavesLittleForLaterSearches` has these cases, and failed before.

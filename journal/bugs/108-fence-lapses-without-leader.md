@@ -26,6 +26,11 @@ reach a fence. The requirement of a `fenced` gap therefore moved to `KeepsEveryP
 **Rejected:** Refusing only the moved ranges. One hash of one context can have a new owner on some paths and none on others, and a router does not
 know a flow's path. Requiring a plan without overflow would have left a gap of 78% on some paths of the test, instead of 14%.
 
+## Partial fences
+
+A [later design](../partial-fences.md) refuses only the moved ranges after all, and gives a range back as soon as one path lacks its owner. Only those ranges are then recorded twice, until that version, as in any
+version change. `FencedRouterRegainsThePartOfItsShareThatNoOtherRouterCanOwn` and `FenceMovesOnlyTheRangesThatGainAnOwnerOnEveryPath` replace the suspension's test and the one with only unreachable routers.
+
 ## Epochs without a quorum
 
 A shard without a quorum in the second half of an epoch saved no fence for it. A collector now saves the complete fences of the epochs in which its
@@ -34,7 +39,7 @@ failed before that. Saving fences for all epochs since the last success was reje
 
 **Open:** Both sets of records are saved in these cases, and merge removes the duplicates.
 
-- The fence is suspended in that epoch. Some of the router's records then exist nowhere else, and it cannot tell which (see above), so a refusal would lose them.
-  `FenceIsSuspendedWhileNoOtherRouterCanOwnAPartOfTheShare` expects this failure.
+- The fence is incomplete, because the ranges moved only after the epoch began, or the router's former ranges are unknown after a key rotation.
+  `FenceTest.IncompleteFenceRefusesTheRecordsThatOtherRoutersHave` expects this failure.
 - The router uploads as soon as the quorum returns, or all replicas were stopped. To prevent that, replicas would have to defer every router's delayed batches until they have
   heard from a leader. `VersionServiceTest.SavesTheFencesOfEpochsInWhichAllReplicasWereStopped` expects this failure.
