@@ -59,6 +59,52 @@ Not built:
 - **Sending no message for a deactivation that removes no range.** The testbed delays each message by 1 to 8 s and keeps their order, so every message delays later ones:
   in one version's timeline, half of the routers took 5.8 s instead of 4.5.
 
+### A second pass
+
+`bench/controller/link_events/run` times the planning thread alone. The VM's load was 35 to 100, so these are CPU times for the design target's network: the serial milliseconds plus an eighth of the parallel ones.
+
+| Request | Before | After | All CPU time, before | After |
+|---|--:|--:|--:|--:|
+| A link event that keeps the ranges | 178 | 131 | 511 | 425 |
+| One that removes an overlap | 491 | 356 | 1,868 | 1,427 |
+| The periodic assessment | 85 | 69 | 177 | 151 |
+
+| Change | Gain |
+|---|--:|
+| The estimates are in B-trees and flat hash tables, and a route change does not reconcile them | 25 to 30 |
+| A digest replaces the copy of the ranges that were last tested for overlaps | 10 |
+| That test keeps no result per context | 6 each |
+| The plan with the overlap is assessed once, not twice | 75 |
+
+We expected most from visiting only the destinations whose routes changed. But an access link changes the contexts toward every destination, and all passes over destinations together are under a third of the first row.
+The rest is a flat profile of passes over 230,000 contexts.
+
+Three changes have no figure of their own:
+
+- **The background solver pauses** while a link event is planned. In the cluster runs, the slowest events fell within its solves, although it has a low priority.
+- **A new leader repeats no decision.** In the run with the leader's site cut off, it took over after the former one had decided on the next epoch, and spent 2.6 s on deciding again without a solve's result. Link events cannot preempt that.
+- **The alternatives of `status` are solved every 16 epochs,** or when the total changes by two points. They took up to 30% of the solver's time. The rest of the controller's higher CPU use at 400 routers is probably that solver's eight threads; 0.6.0 used one.
+
+Not built: answering a link event before the estimates and the assessment, which would save about 75 ms but publish an outdated planned coverage; and versions that hold only their difference from the preceding one.
+The latter would shorten the 0.3 to 0.45 s that etcd and a shard take for 500 to 800 kB.
+
+## Why the worst path is below the plan's
+
+At the design target, the cluster's worst listed path had 0 to 0.18, and the plan 0.35. The model, on a hierarchy of 300 routers with 7,500 records each, separates the causes. Each row is one run, and only the second is without standby entries. `plan` gives 0.44 there.
+
+| Traffic | Planned for the boundary | Worst steady path, epochs 3 to 5 |
+|---|--:|--:|
+| Constant rates, no events | 0.40 | 0.36, 0.40, 0.40 |
+| With bursts and drift | 0.39 to 0.41 | 0.26, 0.12, 0.37 |
+| With 30 link changes too, after the fix below | 0.38 to 0.39 | 0.23, 0.07, 0.07 |
+
+- **Bursts and drift are the first cause.** An optimal plan fills about 400 tables to within a few percent, so they overflow at the next fluctuation, and shed on all of their paths alike. Headroom for that would cost the total, which is the main number.
+- **A repair within an epoch** weighs the worst path a twentieth as much as the plan does ([why](worst-path-first.md)). One lowered it from 0.40 to 0.37, and one from 0.38 to 0.23, each for three points of the total.
+- **A link event creates paths that no plan has covered.** In one cluster run, the planned worst path fell from 0.26 to 0.07 with one event. The report takes the least of all paths that were routed at any time.
+- **The decision wasted the solve if routes had changed since.** The result then overlapped, so only a short search from it was valid. That search fills all gaps first, and ended with tables at 3 to 4 times their budget: 0.31 and 0.36 from a solve of 0.41.
+  The result without its overlaps now competes too, and the next run decided on 0.38 to 0.39 in three of four epochs. Its measured worst path was no better.
+- **The last, short solve can be worse than the long one** (0.27 after 0.32), because it starts without the long one's prices and gives 60% of its time to a fresh search. That is unchanged.
+
 ## When to search
 
 0.6.0 had one trigger for recent overloads and another for lasting ones. Neither noticed tables that empty, because a plan with gaps keeps its coverage when a surge ends. The one
@@ -72,7 +118,7 @@ rule compares the plan's assessment with that after the last search, table loads
 
 We expected the second row to suffice. Only 0.18 points of it were gaps: the return to a level plan moved 97% of the flows, whose duplicates overflowed the tables.
 **A surge that has lasted over an epoch and ends 2 s before a boundary still costs 0.86%,** for the same reason. Ending 15 s before it costs nothing. The plan for such a surge is right to have gaps, and
-only records that routers hold in advance could cover the delivery.
+only records that routers hold in advance could cover the delivery. With standby entries, three runs on real processes missed nothing after a surge that ended 0.3, 2 and 5 s before the boundary.
 
 The first version tried level plans only after tables had emptied. In `mixed-faults` a surge then met a pattern plan, and no search helped, so the condition became free slots of any origin.
 
@@ -114,7 +160,7 @@ The last row is no better, and two of its epochs are worse in every run: 14% to 
 | Send after any shard; a shard proves that it is current (chosen) | The proof is a leader's status of the last 3 s, or else an answer from every other shard. Without a leader and with another shard down, a starting router gets no confirmation. |
 
 After a restore of etcd, a silent shard may hold numbers that nobody else knows. Routers' reports bound the sent ones and the limit on active versions bounds the rest, so the leader skips that many.
-A leader starts no fence while a shard is silent, because that version would block all later ones. A shard that fails in the moment between still does.
+A leader starts no fence while a shard is silent, because that version would block all later ones. If a shard fails in the moment between, the version is [withdrawn](partial-fences.md#a-shard-that-fails-just-before-a-fence).
 
 `shard-without-quorum` is answered after 0.8 s instead of 66, and misses nothing. We first overlooked that a shard never gets the versions of a leader that ended before the shard
 returned. `/v1/versions` therefore asks all shards.

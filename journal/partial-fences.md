@@ -58,16 +58,16 @@ A fence's id holds the hash of its content, since collectors that read different
 
 ## Results
 
-Single runs on real processes, on a loaded 32-core VM. Missing flows per epoch:
+Runs on real processes, on a loaded 32-core VM. Missing flows per epoch:
 
 | Scenario | Before the fence | After it | Least possible |
 |---|--:|--:|--:|
-| `site-processes-down` | 10.6% | 7.2%, from the second fenced epoch | 7.1% |
+| `site-processes-down` | 10.6% | 7.2% to 7.7% in two runs | 7.1% |
 | The same with site 8, which carries no transit | 9.5% | 0.9% | 0.9% |
 | `site-processes-down` with partitions instead of kills, after the return | 0 | 0 | 0 |
 
-In the first row, the fence's own version regained nothing, because a level plan ended its search. The decision for the next boundary found the pattern plan. Forcing a pattern search for every fence made
-a single dead core router unreplaceable under an overload, so that was reverted.
+At first, the fence's own version regained nothing in the first row, because a level plan ends the search in a new overload. Only the next boundary's decision found the pattern plan. Lifting that rule for every fence made
+a single silent core router unreplaceable under an overload, so it is lifted for ended processes only. In a third run at a load of 250, one of the 60 connections was reset instead of closed, and the epochs missed 8.2%.
 
 ## A shard that fails just before a fence
 

@@ -78,6 +78,11 @@ RecentVersions read_recent_versions(ObjectStore& store, Epoch open_epoch, uint32
   recent.summary.set_newest_version(newest_version);
   oldest_version = std::max(
       oldest_version, decode_object(store, newest_object, parse_stored_version).oldest_version());
+  // After an outage, the recent epochs may hold only the part of a copy that has been written.
+  if (!objects.contains(oldest_version) && std::ranges::none_of(objects, [&](const auto& entry) {
+        return entry.second.id.epoch == first;
+      }))
+    objects.merge(find_older_version_objects(store, first - 1));
   for (auto entry = objects.lower_bound(oldest_version); entry != objects.end(); ++entry) {
     recent.active.push_back(decode_object(store, entry->second, decode_version));
   }
@@ -88,7 +93,8 @@ RecentVersions read_recent_versions(ObjectStore& store, Epoch open_epoch, uint32
 void copy_versions(ObjectStore& store, std::span<const VersionPointer> versions, Epoch epoch) {
   const EpochSnapshotPointer snapshot = store.read_local(epoch);
   const VersionObjects present = snapshot ? find_version_objects({snapshot}) : VersionObjects();
-  for (const VersionPointer& version : versions) {
+  // The newest is first, because a reader takes the greatest number that it finds for that one.
+  for (const VersionPointer& version : std::vector(versions.rbegin(), versions.rend())) {
     if (present.contains(version->get_number())) continue;
     // Every replica chooses the same id, so concurrent copies are one object.
     const ObjectId id{

@@ -265,6 +265,10 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
                      make_forecast(request, traffic, is_for_boundary),
                      reinstated.empty() ? assignment : reinstated, held_ranges_.get_union(),
                      was_lossless_recently(request.now_us)};
+  // A stopped router's loss lasts, so it repays a pattern plan.
+  input.is_overload_recent &= std::ranges::none_of(request.fences, [](const auto& entry) {
+    return entry.second.is_candidate && entry.second.is_stopped;
+  });
   if (is_decision_due) input.target = request.target ? request.target.get() : &input.current;
   PlanResult result = choose_plan(request, input, is_decision_due);
   if (result.rejects_candidates) return result;

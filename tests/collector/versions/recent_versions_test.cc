@@ -22,13 +22,36 @@ struct CountingStore final : ObjectStore {
     max_epoch_count = std::max(max_epoch_count, snapshots.size());
     return snapshots;
   }
-  void write_quorum(const StoredObject& object) override { store.write_quorum(object); }
+  void write_quorum(const StoredObject& object) override {
+    if (remaining_write_count-- == 0) throw UnavailableError("no quorum");
+    store.write_quorum(object);
+  }
   void report_corruption(const ObjectId& id) override { store.report_corruption(id); }
   std::string get_cache_directory(Epoch epoch) override { return store.get_cache_directory(epoch); }
 
   MemoryObjectStore store;
   size_t max_epoch_count = 0;
+  size_t remaining_write_count = SIZE_MAX;
 };
+
+TEST(RecentVersionsTest, InterruptedCopyAfterAnOutageHidesNoActiveVersion) {
+  constexpr Epoch kOpenEpoch = kFirstTimedEpoch + 20;
+  CountingStore store;
+  for (const uint32_t number : {6, 7}) {
+    pb::StoredVersion stored;
+    stored.mutable_info()->set_version(number);
+    stored.set_oldest_version(6);
+    stored.set_compressed_tables(compress_tables({}));
+    store.write_quorum({{kOpenEpoch - 10, ObjectKind::kVersion, 0, 0, number},
+                        encode_version(stored, {})->content});
+  }
+  store.remaining_write_count = 1;
+  EXPECT_THROW(copy_versions(store, read_recent_versions(store, kOpenEpoch, 0).active, kOpenEpoch),
+               UnavailableError);
+  const std::vector<VersionPointer> active = read_recent_versions(store, kOpenEpoch, 0).active;
+  ASSERT_EQ(active.size(), 2);
+  EXPECT_EQ(active.back()->get_number(), 7);
+}
 
 TEST(RecentVersionsTest, ALongPeriodIsReadInSmallPartsAndCanBeCancelled) {
   constexpr uint32_t kVersionCount = 200;
