@@ -30,6 +30,19 @@ uint64_t sum_removed_bytes(const MergeRecord& record, uint32_t removed_parts) {
   return byte_count;
 }
 
+// The rows are distinct, so the index of each is its rank in a bitmap.
+void sort_by_row(std::vector<MemberPosition>& positions) {
+  RankBitmapBuilder builder(kMaxBatchRecordCount);
+  for (const MemberPosition& position : positions) builder.set_bit(position.row, true);
+  std::string bytes;
+  builder.append_to(bytes);
+  ByteCursor cursor(bytes);
+  const RankBitmap rows(cursor, kMaxBatchRecordCount);
+  std::vector<MemberPosition> sorted(positions.size());
+  for (const MemberPosition& position : positions) sorted[rows.get_rank(position.row)] = position;
+  positions = std::move(sorted);
+}
+
 class GroupResolver {
  public:
   GroupResolver(std::span<const RecordGroups> partitions, std::span<const ResolvedBatch> batches)
@@ -68,7 +81,9 @@ class GroupResolver {
     return records_[position.partition][position.member];
   }
 
-  void prefetch_record(std::span<const MemberPosition> positions, size_t index) {
+  // GCC removes the calls of a function that only prefetches, unless it inlines them first.
+  [[gnu::always_inline]] void prefetch_record(std::span<const MemberPosition> positions,
+                                              size_t index) {
     const LoadedRecord& upcoming =
         get_record(positions[std::min(index + kRecordPrefetchDistance, positions.size() - 1)]);
     __builtin_prefetch(&upcoming);
@@ -92,7 +107,7 @@ class GroupResolver {
   // Reading batch after batch, instead of flow after flow, keeps each batch's columns in the cache.
   void load_records(size_t batch_index, ThreadBuffers& buffers) {
     std::vector<MemberPosition>& positions = positions_[batch_index];
-    std::ranges::sort(positions, {}, &MemberPosition::row);
+    sort_by_row(positions);
     const BatchReader batch = buffers.copier.copy_batch(*batches_[batch_index].object);
     const bool is_previous = batches_[batch_index].result == nullptr;
     std::array<uint32_t, kBlockSize> rows;
