@@ -1,4 +1,4 @@
-# Bug 25: a file that became unreadable after its verification ended the collector (partly open)
+# Bug 25: a file that became unreadable after its verification ended the collector
 
 **Found by:** a model, from `collector-replication.md`.
 
@@ -11,12 +11,12 @@ The process ended with SIGBUS. A scan that waits for a slow client kept that win
 of them, and each copy still followed its check.
 
 **Fix:** A merge holds one batch per thread. Copies from a mapping go through `try_copy_memory`, which calls `process_vm_readv` on the process itself, so the kernel
-returns an error where a load would raise the signal. Section tables, scans, merges, snapshots, index and cache files, the scrub and objects for peers use it.
+returns an error where a load would raise the signal. Section tables, scans, merges, snapshots, index and cache files, the scrub, the writer of runs and objects for peers use it.
 
 **Test:** `ResourceFailureTest.MergesAndScansSurviveTruncationsDuringTheirReads` truncates a batch again and again. It also found that a request got a null epoch, and ended with
 SIGSEGV, if a batch became unreadable just after its merge. `LargeMergeSurvivesTheTruncationOfABatchThatItHasLoaded` was an expected failure.
 
-**Still open:** The writer of an epoch's run reads all of its batches through their mappings. Where a sandbox refuses the system call, a copy follows its check as before.
+**Limit:** Where a sandbox refuses the system call, a copy follows its check as before.
 
 **Rejected on paper:**
 
