@@ -72,6 +72,9 @@ Polling the epoch every 20 ms took half a core, mostly in tree lookups and in co
 | The overlay has the merged bytes, and they are counted beside the report | Four scans of a column per shard, and the round trips after the report |
 | The audit join uses eight threads | 0.11 to 0.26 s of 1.0 to 1.2, in three alternating runs under load |
 
+One run of Suvara's size on one machine (400 routers, 6 million flows, 30 s epochs, data in memory), at a load of 50 to 90, gave the complete report after 1.41, 1.06 and 0.81 s, and the first
+search 0.03 s later. Both came 0.3 to 0.4 s after the last upload.
+
 ## Not done: settings that belong to their epoch
 
 A saved run keeps the `clock_error_ms` and `path_delay_ms` of its merge. Later epochs, and all coverage summaries, are still computed again after a change.
