@@ -80,4 +80,5 @@ search 0.03 s later. Both came 0.3 to 0.4 s after the last upload.
 A saved run keeps the `clock_error_ms` and `path_delay_ms` of its merge. Later epochs, and all coverage summaries, are still computed again after a change.
 
 The bounds could be the id of a saved object in each epoch, so that digests name them. A merge would then need the previous epoch's bounds too, because they decide which parts that epoch may count.
-Today it uses its own for both, also next to a saved run with other bounds.
+Today it uses its own for both, also next to a saved run with other bounds. That can count a packet in both epochs: on random walks, doubling the bounds between two
+epochs did so for 6 of 4,800 flows, and halving them for none. `RandomMergeTest.CountsNoPacketTwiceAcrossAChangeOfTheBounds` expects that failure.

@@ -1,5 +1,6 @@
 // Sends packets on random walks past routers with skewed clocks and changing ranges, then compares
 // merge with the packets that were sent.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <xxhash.h>
 
@@ -228,6 +229,35 @@ TEST(RandomMergeTest, CountsNoPacketTwiceOnAnyWalk) {
         kFlowCount / 4);
     for (const auto& [key, total] : totals) ASSERT_EQ(std::popcount(total.bytes), total.packets);
   }
+}
+
+// A saved run keeps the bounds of its merge, and the next epoch may be merged again with others.
+size_t count_flows_with_repeated_packets(const Timing& earlier, const Timing& later) {
+  size_t flow_count = 0;
+  for (uint64_t seed = 0; seed < 40; ++seed) {
+    RandomNetwork network(seed);
+    std::map<FlowKey, Counters> totals;
+    for (const Epoch epoch : {kFirstEpoch + 1, kFirstEpoch + 2}) {
+      const MergeInput input{network.store.read_local(epoch), network.store.read_local(epoch - 1)};
+      const Timing& timing = epoch == kFirstEpoch + 1 ? earlier : later;
+      const MergedEpoch merged(input, SharedBytes(merge_epoch(input, timing, {})));
+      for (const FlowRow& flow : read_rows(merged, RowKind::kFlows))
+        add_counters(flow.counters, totals[flow.key]);
+    }
+    flow_count += std::ranges::count_if(totals, [](const auto& entry) {
+      return static_cast<uint64_t>(std::popcount(entry.second.bytes)) != entry.second.packets;
+    });
+  }
+  return flow_count;
+}
+
+// Open: a merge assumes that the previous epoch was merged with its own bounds.
+TEST(RandomMergeTest, CountsNoPacketTwiceAcrossAChangeOfTheBounds) {
+  constexpr Timing kWiderTiming{.epoch_us = 60, .clock_error_us = 4, .path_delay_us = 2};
+  EXPECT_EQ(count_flows_with_repeated_packets(kWiderTiming, kWiderTiming), 0);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_EQ(count_flows_with_repeated_packets(kShortTiming, kWiderTiming), 0), "Which is");
+  EXPECT_EQ(count_flows_with_repeated_packets(kWiderTiming, kShortTiming), 0);
 }
 
 // A revision names one result in every release. The digest is from a merger without KeyJoiner's
