@@ -2,6 +2,7 @@
 #pragma once
 
 #include <vector>
+#include "common/base/tune.h"
 
 #include "controller/planner/slice_masks.h"
 

@@ -35,6 +35,7 @@ SliceLoads::SliceLoads(const ControlObjective& objective, const RangesByContext&
       cut_count_(cut_mask.count_slices()),
       owned_counts_(masks.size()),
       pattern_counts_(masks.size()),
+      uncounted_widths_(masks.size()),
       path_values_(graph_.get_router_count()),
       path_weights_(masks.size()),
       decay_integrals_(2 * kSliceCount + 1) {
@@ -42,6 +43,7 @@ SliceLoads::SliceLoads(const ControlObjective& objective, const RangesByContext&
     const SliceSet owned(masks[id]);
     owned_counts_[id] = static_cast<int16_t>(owned.count);
     pattern_counts_[id] = static_cast<int16_t>((masks[id] & ~cut_mask).count_slices());
+    uncounted_widths_[id] = objective.compute_uncounted_width(id, masks[id] & ~cut_mask);
     state_.tables[graph_.get_router(id)].load.add_load(
         objective.compute_context_load(id, owned.count * kSliceWidth,
                                        compute_moved_width(id, owned),
@@ -95,7 +97,7 @@ void SliceLoads::update_path_weights(double path_scale) {
     for (ContextId id = ids.first; id < ids.second; ++id) {
       widths[id] = objective_.is_exempt(id)
                        ? 1
-                       : kSliceWidth * (pattern_counts_[id] - shed_share * owned_counts_[id]);
+                       : kSliceWidth * (pattern_counts_[id] - shed_share * owned_counts_[id]) - uncounted_widths_[id];
     }
   });
   const double remaining_cap = cap - cut_count_ * kSliceWidth;
@@ -148,7 +150,7 @@ SliceLoads::Change SliceLoads::compute_change(const State& state, ContextId id,
   }
   const int index = state.count_changes[id] + kSliceCount;
   change.load.flow_counts.open +=
-      path_weights_[id] * (decay_integrals_[index + sign * slices.count] - decay_integrals_[index]);
+      (1 - objective_.compute_uncounted_width(id, slices.mask) * kSliceCount / std::max(slices.count, 1)) * path_weights_[id] * (decay_integrals_[index + sign * slices.count] - decay_integrals_[index]);
   return change;
 }
 
@@ -177,6 +179,7 @@ double SliceLoads::apply_change(ContextId id, const SliceSet& slices, int sign) 
           .flow_counts.open;
   owned_counts_[id] = static_cast<int16_t>(owned_counts_[id] + count);
   if (!slices.is_cut) {
+    uncounted_widths_[id] += sign * objective_.compute_uncounted_width(id, slices.mask);
     pattern_counts_[id] = static_cast<int16_t>(pattern_counts_[id] + count);
     state_.count_changes[id] = static_cast<int16_t>(state_.count_changes[id] + count);
   }

@@ -82,6 +82,7 @@ class SliceLoads {
   int cut_count_;
   std::vector<int16_t> owned_counts_;    // By routed context.
   std::vector<int16_t> pattern_counts_;  // The same without the cuts.
+  std::vector<double> uncounted_widths_;  // By routed context, of its patterns.
   std::vector<double> path_values_;      // By router, the part of its flow count from path weights.
   std::vector<double> sharp_weights_;    // A moving average; empty before its first step.
   double pending_step_ = 0;              // Of that average.

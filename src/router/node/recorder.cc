@@ -2,6 +2,7 @@
 
 #include "common/base/error.h"
 #include "common/base/invariant.h"
+#include "common/base/tune.h"
 
 namespace flowstitch::router {
 namespace {
@@ -181,6 +182,7 @@ void Recorder::make_room(size_t slot_count) {
   const auto is_full = [&] { return !sampler_.get_table().has_free_slots(slot_count); };
   while (is_full() && !claims_.get_standby_ranges().empty()) evict_standby_entries();
   while (is_full() && sampler_.evict_flood_flows()) continue;
+  if (is_full() && TUNE("REV", 0)) revoke_optional_claims();
   if (is_full()) evict_moved_ranges(&RangeEvictionPolicy::choose_lost_ranges);
   if (is_full()) revoke_optional_claims();
   if (is_full() && range_eviction_policy_.is_attempt_due(limit_us_))
@@ -194,6 +196,7 @@ void Recorder::evict_moved_ranges(decltype(&RangeEvictionPolicy::choose_eviction
         // The claims of a crashed predecessor still cover the earlier records.
         return sampler_.list_evictable_records(ranges, versions.front().receipt_us);
       });
+  if (TUNE("DBG", 0)) fprintf(stderr, "EV %p t=%.1f v%u %s %zu\n", (void*)this, limit_us_ % timing_.epoch_us / 1e6, versions.back().version->number, choose == &RangeEvictionPolicy::choose_lost_ranges ? (eviction ? "lost" : "nolost") : eviction ? "gained" : "shed", eviction ? eviction->slots.size() : 0);
   if (!eviction) return;
   claims_.evict_ranges(eviction->ranges);
   update_checkpoint();

@@ -38,6 +38,7 @@ struct ContextTraffic {
   double flow_count;         // Counts a flow once in each epoch in which it has a packet.
   double new_flow_count;     // The same, unless it had a packet in the preceding epoch too.
   double closed_flow_count;  // The part of `flow_count` from before the open epoch.
+  double previous_flow_count;
   bool is_observed;          // It has carried a packet in the open epoch.
 };
 
