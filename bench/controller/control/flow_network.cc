@@ -74,7 +74,6 @@ void FlowNetwork::close_epoch() {
       is_recorded[flow_index] = true;
     }
   }
-  fprintf(stderr, "EPOCH END %zu\n", epoch_index);
   result.missing_share = flow_share * static_cast<double>(std::ranges::count(is_recorded, false));
 }
 

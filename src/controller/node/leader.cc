@@ -416,7 +416,6 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
                               : choose_cutover_us(now_us);
   info.set_cutover_us(std::max(earliest_cutover_us, last_result_.move_cause ? move_us : 0));
   info.set_grant_from_us(choose_grant_from_us(config_, get_newest_info(), info));
-  if (TUNE("DBG", 0)) fprintf(stderr, "AT t=%.1f cut=%.1f\n", now_us % config_.timing.epoch_us / 1e6, info.cutover_us() % config_.timing.epoch_us / 1e6);
   info.set_min_coverage(evaluation.min_coverage);
   info.set_total_coverage(evaluation.total_coverage);
   info.set_peak_utilization(evaluation.peak_utilization);

@@ -184,15 +184,15 @@ Forecast Replanner::make_forecast(const PlanRequest& request,
   } else {
     forecast = forecast_tables({config_.timing, request.now_us, request.delivery_us, tables_,
                                 traffic, held_ranges_.get_moves()});
-    forecast.extra_record_cost = is_overloaded ? TUNE("OX", kOverloadExtraRecordCost) : kExtraRecordCost;
-    forecast.worst_path_weight = TUNE("W", kOpenWorstPathWeight);
+    forecast.extra_record_cost = is_overloaded ? kOverloadExtraRecordCost : kExtraRecordCost;
+    forecast.worst_path_weight = kOpenWorstPathWeight;
   }
   // A rerouted flow is off its planned path until the next version arrives.
   const double delivery_share =
       static_cast<double>(request.delivery_us) / static_cast<double>(config_.timing.epoch_us);
   forecast.rerouted_flow_share = rerouted_share_ * delivery_share;
   forecast.relative_error =
-      (is_overloaded ? TUNE("OE", kOverloadForecastError) : TUNE("E", kForecastError)) * forecast.uncertain_share;
+      (is_overloaded ? kOverloadForecastError : kForecastError) * forecast.uncertain_share;
   return forecast;
 }
 

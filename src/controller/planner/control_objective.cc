@@ -109,7 +109,8 @@ std::vector<double> ControlObjective::sum_steady_loads(const RangesByContext& ra
 }
 
 double ControlObjective::evaluate_coverage(const Widths& widths,
-                                           std::span<const double> open_counts, const SliceMasks& masks,
+                                           std::span<const double> open_counts,
+                                           const SliceMasks& masks,
                                            PlanEvaluation& evaluation) const {
   std::vector<double> recorded = deduct_shedding(widths, evaluation.router_loads);
   double recorded_count = flow_count_ * (1 - widths.gap_share);
@@ -118,8 +119,10 @@ double ControlObjective::evaluate_coverage(const Widths& widths,
     recorded_count -= (widths.additive[id] - recorded[id]) * model_counts_[id];
   }
   std::vector<double> open_widths = deduct_shedding(widths, open_counts);
-  for (ContextId id = 0; id < open_widths.size(); ++id) open_widths[id] -= compute_uncounted_width(id, masks[id]);
-  const auto [steady_minimum, open_minimum] = compute_min_coverages(problem_.graph, recorded, open_widths);
+  for (ContextId id = 0; id < open_widths.size(); ++id)
+    open_widths[id] -= compute_uncounted_width(id, masks[id]);
+  const auto [steady_minimum, open_minimum] =
+      compute_min_coverages(problem_.graph, recorded, open_widths);
   evaluation.min_coverage = std::max(steady_minimum, 0.0);
   evaluation.total_coverage =
       std::clamp(recorded_count / std::max(flow_count_, 1.0), evaluation.min_coverage, 1.0);
@@ -166,7 +169,8 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges,
          compute_retained_count(router, loads[router]));
   }
 
-  const double open_min_coverage = evaluate_coverage(widths, open_counts, masks, assessment.evaluation);
+  const double open_min_coverage =
+      evaluate_coverage(widths, open_counts, masks, assessment.evaluation);
   assessment.worst_path_cost = forecast_.worst_path_weight *
                                std::max(0.0, problem_.options.min_coverage_cap - open_min_coverage);
   assessment.cost += assessment.worst_path_cost;

@@ -55,11 +55,12 @@ class ControlObjective {
     const ContextHolding& holding = costs_.holdings[id];
     return holding.past_count * holding.compute_unheld_width(mask, active_masks_[id]);
   }
-  // The part of `mask`, as a share of the hash space, that does not count for the context's paths.
+  // The part of `mask`, as a share of the hash space, that raises no path's bound in the open
+  // epoch, because the context has not held it from the start.
   double compute_uncounted_width(ContextId id, const SliceMask& mask) const {
     if (costs_.holdings.empty()) return 0;
     const SliceMask unheld = mask & ~costs_.holdings[id].held_mask;
-    return unheld.is_empty() ? 0 : kUnheldPathCost * unheld.count_slices() / kSliceCount;
+    return unheld.is_empty() ? 0 : static_cast<double>(unheld.count_slices()) / kSliceCount;
   }
   // The expected number of flows that the router keeps, weighted by epoch.
   double compute_retained_count(RouterId router, const TableLoad& load) const;
@@ -91,8 +92,8 @@ class ControlObjective {
   Widths measure_widths(const RangesByContext& ranges, bool is_overlapping) const;
   std::vector<double> sum_steady_loads(const RangesByContext& ranges) const;
   // Sets the coverage of `evaluation` from its router_loads. Returns the open epoch's minimum.
-  double evaluate_coverage(const Widths& widths, std::span<const double> open_counts, const SliceMasks& masks,
-                           PlanEvaluation& evaluation) const;
+  double evaluate_coverage(const Widths& widths, std::span<const double> open_counts,
+                           const SliceMasks& masks, PlanEvaluation& evaluation) const;
   std::vector<double> deduct_shedding(const Widths& widths,
                                       std::span<const double> offered_counts) const;
 

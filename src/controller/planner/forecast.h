@@ -2,7 +2,6 @@
 #pragma once
 
 #include <vector>
-#include "common/base/tune.h"
 
 #include "controller/planner/slice_masks.h"
 

@@ -16,15 +16,14 @@ inline constexpr double kAssumedUtilization = 0.2;
 // journal/control-objective.md for how results depend on each.
 
 // A later version can still help the next epoch, and a surge may be over by then.
-#define kNextEpochWeight TUNE("N", 0.15)
+inline constexpr double kNextEpochWeight = 0.15;
 // Of the minimum path coverage, wherever two plans for a whole epoch are compared.
 inline constexpr double kWorstPathWeight = 4;
 // For any plan that leaves a gap on some route, planned or not, which lowers the bounds in reports.
 inline constexpr double kUncoveredWalkCost = 1e-3;
 inline constexpr double kExtraRecordCost = 0.005;
 // Of a past flow that a slice's new owner lacks. The former owner keeps it unless its table fills.
-#define kUnheldFlowCost TUNE("K", 0.5)
-#define kUnheldPathCost TUNE("PU", 0)
+inline constexpr double kUnheldFlowCost = 0.5;
 // The least gain that is worth a version, or a further search.
 inline constexpr double kVersionCost = 1e-4;
 

@@ -97,7 +97,8 @@ void SliceLoads::update_path_weights(double path_scale) {
     for (ContextId id = ids.first; id < ids.second; ++id) {
       widths[id] = objective_.is_exempt(id)
                        ? 1
-                       : kSliceWidth * (pattern_counts_[id] - shed_share * owned_counts_[id]) - uncounted_widths_[id];
+                       : kSliceWidth * (pattern_counts_[id] - shed_share * owned_counts_[id]) -
+                             uncounted_widths_[id];
     }
   });
   const double remaining_cap = cap - cut_count_ * kSliceWidth;
@@ -149,8 +150,11 @@ SliceLoads::Change SliceLoads::compute_change(const State& state, ContextId id,
     return change;
   }
   const int index = state.count_changes[id] + kSliceCount;
+  const double counted_share = 1 - objective_.compute_uncounted_width(id, slices.mask) *
+                                       kSliceCount / std::max(slices.count, 1);
   change.load.flow_counts.open +=
-      (1 - objective_.compute_uncounted_width(id, slices.mask) * kSliceCount / std::max(slices.count, 1)) * path_weights_[id] * (decay_integrals_[index + sign * slices.count] - decay_integrals_[index]);
+      counted_share * path_weights_[id] *
+      (decay_integrals_[index + sign * slices.count] - decay_integrals_[index]);
   return change;
 }
 

@@ -80,13 +80,13 @@ class SliceLoads {
   BudgetPrices* prices_;
   State state_;
   int cut_count_;
-  std::vector<int16_t> owned_counts_;    // By routed context.
-  std::vector<int16_t> pattern_counts_;  // The same without the cuts.
+  std::vector<int16_t> owned_counts_;     // By routed context.
+  std::vector<int16_t> pattern_counts_;   // The same without the cuts.
   std::vector<double> uncounted_widths_;  // By routed context, of its patterns.
-  std::vector<double> path_values_;      // By router, the part of its flow count from path weights.
-  std::vector<double> sharp_weights_;    // A moving average; empty before its first step.
-  double pending_step_ = 0;              // Of that average.
-  std::vector<double> path_weights_;     // By routed context.
+  std::vector<double> path_values_;    // By router, the part of its flow count from path weights.
+  std::vector<double> sharp_weights_;  // A moving average; empty before its first step.
+  double pending_step_ = 0;            // Of that average.
+  std::vector<double> path_weights_;   // By routed context.
   // By slice count, from -kSliceCount: the integral of a path weight's decay up to that count.
   std::vector<double> decay_integrals_;
 };

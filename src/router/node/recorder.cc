@@ -2,7 +2,6 @@
 
 #include "common/base/error.h"
 #include "common/base/invariant.h"
-#include "common/base/tune.h"
 
 namespace flowstitch::router {
 namespace {
@@ -150,7 +149,8 @@ void Recorder::read_source() {
   std::array<Packet, kReadPacketCount> packets;
   while (const size_t count = source_.read_packets(packets, limit_us_)) {
     limit_exporter_memory();
-    if (!claims_.get_standby_ranges().empty() && source_.is_congested()) stop_standby();
+    if (is_standby_running_ && source_.is_congested()) stop_standby();
+    if (is_standby_running_) hold_new_contexts({packets.data(), count});
     record_packets({packets.data(), count});
   }
   if (const uint64_t discard_count = count_discards() - previous_discard_count) {
@@ -180,9 +180,8 @@ void Recorder::record_packets(std::span<const Packet> packets) {
 // The order of eviction. If too few slots are free afterwards, the sampler sheds at random.
 void Recorder::make_room(size_t slot_count) {
   const auto is_full = [&] { return !sampler_.get_table().has_free_slots(slot_count); };
-  while (is_full() && !claims_.get_standby_ranges().empty()) evict_standby_entries();
+  while (is_full() && is_standby_running_) evict_standby_entries();
   while (is_full() && sampler_.evict_flood_flows()) continue;
-  if (is_full() && TUNE("REV", 0)) revoke_optional_claims();
   if (is_full()) evict_moved_ranges(&RangeEvictionPolicy::choose_lost_ranges);
   if (is_full()) revoke_optional_claims();
   if (is_full() && range_eviction_policy_.is_attempt_due(limit_us_))
@@ -196,7 +195,6 @@ void Recorder::evict_moved_ranges(decltype(&RangeEvictionPolicy::choose_eviction
         // The claims of a crashed predecessor still cover the earlier records.
         return sampler_.list_evictable_records(ranges, versions.front().receipt_us);
       });
-  if (TUNE("DBG", 0)) fprintf(stderr, "EV %p t=%.1f v%u %s %zu\n", (void*)this, limit_us_ % timing_.epoch_us / 1e6, versions.back().version->number, choose == &RangeEvictionPolicy::choose_lost_ranges ? (eviction ? "lost" : "nolost") : eviction ? "gained" : "shed", eviction ? eviction->slots.size() : 0);
   if (!eviction) return;
   claims_.evict_ranges(eviction->ranges);
   update_checkpoint();
@@ -292,6 +290,7 @@ void Recorder::update_checkpoint() {
 
 EpochState Recorder::finish_epoch() {
   sampler_.discard_standby_entries();
+  is_standby_running_ = false;
   EpochState state{
       make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, claims_, hash_key_.id)), files_};
   manifest_.forget_epoch(epoch_);
@@ -360,7 +359,7 @@ void Recorder::apply_assignment(RouterAssignment assignment) {
       !assignment_.versions.empty() &&
       assignment_.versions.front()->cutover_us == timing_.get_start_us(epoch_);
   if (sampler_.get_retained_share() < 1 || has_boundary_cutover)
-    revoke_optional_claims(/*keeps_as_standby=*/!claims_.get_standby_ranges().empty());
+    revoke_optional_claims(/*keeps_as_standby=*/is_standby_running_);
 }
 
 // Frees the slots that the deactivated versions have filled since they became redundant.

@@ -91,7 +91,8 @@ class Recorder {
   void start_standby();
   void evict_standby_entries();
   void release_standby_ranges(const RangesByHops& ranges);
-  void stop_standby() { release_standby_ranges(claims_.get_standby_ranges()); }
+  void hold_new_contexts(std::span<const Packet> packets);
+  void stop_standby();
   // `choose` is a method of RangeEvictionPolicy.
   void evict_moved_ranges(decltype(&RangeEvictionPolicy::choose_eviction) choose);
   void limit_exporter_memory();
@@ -127,6 +128,7 @@ class Recorder {
   std::optional<std::tuple<uint64_t, uint64_t, size_t>> checkpoint_state_;
   std::optional<pb::KeyChanges> key_changes_;
   Epoch epoch_ = 0;
+  bool is_standby_running_ = false;  // In the open epoch.
   bool is_resumed_epoch_ = false;
   bool has_stated_discards_ = false;
   uint64_t stated_uncounted_count_ = 0;  // In the manifests of all closed epochs.

@@ -111,6 +111,10 @@ void ClaimLedger::start_holding(const RangesByHops& ranges, int64_t now_us) {
   add_context_ranges(standby_ranges_, held_ranges_);
 }
 
+void ClaimLedger::hold_new_context(uint32_t hops) {
+  held_ranges_[hops] = standby_ranges_[hops] = get_all_hashes();
+}
+
 void ClaimLedger::release_standby_ranges(const RangesByHops& ranges) {
   const RangesByHops released = intersect_context_ranges(standby_ranges_, ranges);
   standby_ranges_ = subtract_context_ranges(standby_ranges_, released);

@@ -68,6 +68,9 @@ class ClaimLedger {
   // From `now_us`, holds the claimed ranges, and the rest of `ranges` as standby. Call it at most
   // once per epoch.
   void start_holding(const RangesByHops& ranges, int64_t now_us);
+  // For a context that has had neither a claim nor a packet, and so lacks no flow since
+  // start_holding.
+  void hold_new_context(uint32_t hops);
   void release_standby_ranges(const RangesByHops& ranges);
   // Returns false if there was no optional claim. With `keeps_as_standby`, their ranges become
   // standby ranges as far as they are held.

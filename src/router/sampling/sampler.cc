@@ -58,7 +58,6 @@ RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
   epoch_flows_.clear();
   for (ContextIndex context = 0; context < contexts_.get_context_count(); ++context) {
     traffic_[context].is_observed = false;
-    traffic_[context].previous_flow_count = traffic_[context].flow_count - traffic_[context].closed_flow_count;
     traffic_[context].closed_flow_count = traffic_[context].flow_count;
   }
   return previous_records;

@@ -38,7 +38,6 @@ struct ContextTraffic {
   double flow_count;         // Counts a flow once in each epoch in which it has a packet.
   double new_flow_count;     // The same, unless it had a packet in the preceding epoch too.
   double closed_flow_count;  // The part of `flow_count` from before the open epoch.
-  double previous_flow_count;
   bool is_observed;          // It has carried a packet in the open epoch.
 };
 
@@ -62,6 +61,11 @@ class Sampler {
   void allow_huge_pages() { table_.set_huge_page_slot_count(previous_record_count_); }
   // Gives the next ContextIndex to `hops`, unless it has one or max_context_count is reached.
   void add_context(uint32_t hops) { contexts_.find_or_add_context(hops); }
+  // The same, and returns true only if `hops` has got a new index.
+  bool try_add_context(uint32_t hops) {
+    return contexts_.find_context(hops) == kNoContext &&
+           contexts_.find_or_add_context(hops) != kNoContext;
+  }
   // Packets with earlier timestamps are discarded from now on.
   void set_earliest_time(int64_t time_us) { earliest_us_ = time_us; }
   // Both apply to the open epoch.

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "common/base/hash_ranges.h"
-#include "common/base/tune.h"
 
 namespace flowstitch::router {
 namespace {
@@ -36,24 +35,6 @@ HashRanges list_distant_hashes(HashRanges ranges, uint64_t distance) {
   return subtract_ranges(get_all_hashes(), normalize_ranges(std::move(ranges)));
 }
 
-// In a level plan, an empty range grows from the start of the hash space at an ingress, and from its end at an egress.
-HashRanges find_anchor_ranges(uint32_t hops, const RangesByHops& own_ranges) {
-  const auto entry = own_ranges.find(hops);
-  if (entry != own_ranges.end() && !entry->second.empty()) return entry->second;
-  const Context context = unpack_hops(kNoRouter, hops);
-  if (TUNE("A", 0) == 0) return {};
-  if (context.previous == kNoRouter) return {{0, 1}};
-  if (!is_router(context.next)) return {{kHashSpaceSize - 1, kHashSpaceSize}};
-  if (TUNE("A", 0) == 1) return {};
-  for (const auto& [other_hops, ranges] : own_ranges) {
-    const Context other = unpack_hops(kNoRouter, other_hops);
-    if (ranges.size() != 1) continue;
-    if (other.previous == context.previous) return {{ranges[0].begin, ranges[0].begin + 1}};
-    if (other.next == context.next) return {{ranges[0].end - 1, ranges[0].end}};
-  }
-  return {};
-}
-
 }  // namespace
 
 size_t compute_standby_eviction_count(size_t standby_count, size_t record_budget) {
@@ -63,25 +44,30 @@ size_t compute_standby_eviction_count(size_t standby_count, size_t record_budget
 }
 
 RangesByHops find_farthest_ranges(std::span<const EntryPosition> sample, double evicted_share,
-                                  const RangesByHops& own_ranges, const std::map<uint32_t, double>* weights) {
-  RangesByHops anchors;
+                                  const RangesByHops& own_ranges) {
+  // In a level plan, an empty range grows from the start of the hash space at an ingress, and from
+  // its end at an egress.
+  const HashRanges first_hash = {{0, 1}};
+  const HashRanges last_hash = {{kHashSpaceSize - 1, kHashSpaceSize}};
+  const HashRanges no_ranges;
   const auto get_ranges = [&](uint32_t hops) -> const HashRanges& {
-    const auto [entry, is_new] = anchors.try_emplace(hops);
-    if (is_new) entry->second = find_anchor_ranges(hops, own_ranges);
-    return entry->second;
+    const auto entry = own_ranges.find(hops);
+    if (entry != own_ranges.end() && !entry->second.empty()) return entry->second;
+    const Context context = unpack_hops(kNoRouter, hops);
+    if (context.previous == kNoRouter) return first_hash;
+    return is_router(context.next) ? no_ranges : last_hash;
   };
-  const auto get_weight = [&](uint32_t hops) { return weights != nullptr ? weights->at(hops) : 1.0; };
   std::vector<std::pair<uint64_t, uint32_t>> distances;  // With the hops.
   distances.reserve(sample.size());
   for (const auto [hops, position] : sample)
-    distances.emplace_back(measure_distance(get_ranges(hops), position) * get_weight(hops), hops);
+    distances.emplace_back(measure_distance(get_ranges(hops), position), hops);
   const auto last = distances.begin() +
                     static_cast<ptrdiff_t>(evicted_share * static_cast<double>(sample.size() - 1));
   std::ranges::nth_element(distances, last, std::greater{});
   RangesByHops farthest;
   for (const auto& [distance, hops] : std::span(distances.begin(), last + 1)) {
     if (!farthest.contains(hops))
-      farthest[hops] = list_distant_hashes(get_ranges(hops), static_cast<uint64_t>(last->first / get_weight(hops)));
+      farthest[hops] = list_distant_hashes(get_ranges(hops), last->first);
   }
   return farthest;
 }

@@ -20,6 +20,6 @@ size_t compute_standby_eviction_count(size_t standby_count, size_t record_budget
 // Returns ranges that hold the share `evicted_share` of `sample`, which must not be empty. A
 // context without such an entry is absent, because its ranges take almost no slots.
 RangesByHops find_farthest_ranges(std::span<const EntryPosition> sample, double evicted_share,
-                                  const RangesByHops& own_ranges, const std::map<uint32_t, double>* weights = nullptr);
+                                  const RangesByHops& own_ranges);
 
 }  // namespace flowstitch::router

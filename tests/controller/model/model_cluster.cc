@@ -51,7 +51,7 @@ class ModelCluster::Node : public Transport, public TaskExecutor, public EtcdCli
                                                     generation = generation_] {
       if (generation != generation_) return;
       const auto read_time_us = [this] {
-        return cluster_.options_.uses_real_time ? read_clock_us(CLOCK_THREAD_CPUTIME_ID) : 0;
+        return cluster_.options_.uses_real_time ? read_clock_us(CLOCK_MONOTONIC) : 0;
       };
       const int64_t start_us = read_time_us();
       task();
@@ -120,7 +120,7 @@ ModelCluster::~ModelCluster() = default;
 std::unique_ptr<Controller> ModelCluster::make_controller(uint16_t index) {
   DeadlineFactory start_deadline;
   if (options_.uses_real_time)
-    start_deadline = std::bind_front(make_deadline_check, CLOCK_THREAD_CPUTIME_ID);
+    start_deadline = std::bind_front(make_deadline_check, CLOCK_MONOTONIC);
   ControllerConfig config = config_;
   config.index = index;
   config.incarnation = now_us_;

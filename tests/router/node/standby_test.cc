@@ -103,6 +103,16 @@ TEST_F(StandbyTest, AGrantMakesTheEarlierFlowsRecordsOfItsVersion) {
   expect_audit_of_exported_flows();
 }
 
+TEST_F(StandbyTest, HoldsAContextThatNoVersionHasNamed) {
+  start_router(4000, {});
+  send_versions(4030, {make_version(1, {})});
+  add_packets({4100}, 50);
+  send_versions(6000, {make_version(2, make_eighths(0, 3))});
+  run_tick(8000);
+  EXPECT_EQ(list_exported_flows(), list_flows(make_eighths(0, 3), 50));
+  EXPECT_EQ(get_ranges_claimed_at(4030), make_eighths(0, 3));
+}
+
 TEST_F(StandbyTest, AGrantLeavesOutTheFlowsThatEndedBeforeItsBeginning) {
   start_recording(1000);
   add_packets({5600}, kFlowCount / 2);
