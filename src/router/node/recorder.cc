@@ -182,8 +182,8 @@ void Recorder::make_room(size_t slot_count) {
   const auto is_full = [&] { return !sampler_.get_table().has_free_slots(slot_count); };
   while (is_full() && is_standby_running_) evict_standby_entries();
   while (is_full() && sampler_.evict_flood_flows()) continue;
-  if (is_full()) evict_moved_ranges(&RangeEvictionPolicy::choose_lost_ranges);
   if (is_full()) revoke_optional_claims();
+  if (is_full()) evict_moved_ranges(&RangeEvictionPolicy::choose_lost_ranges);
   if (is_full() && range_eviction_policy_.is_attempt_due(limit_us_))
     evict_moved_ranges(&RangeEvictionPolicy::choose_eviction);
 }

@@ -166,7 +166,7 @@ TEST_F(StandbyTest, DisplacesNoRecord) {
 
 TEST_F(StandbyTest, AFullTableErasesLostRangesFromTheFarthestHashAndRecordsThemAgainIfRegained) {
   start_recording(230);
-  send_versions(5500, {make_version(2, make_eighths(0, 1))});
+  send_versions(5500, {make_version(1, {}), make_version(2, make_eighths(0, 1))});
   add_new_flows(6000, kFlowCount, kFlowCount / 4);
   send_versions(7000, {make_version(3, make_eighths(0, 2))});
   run_tick(8000);
