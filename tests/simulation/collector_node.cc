@@ -29,6 +29,7 @@ class ObservedDisk final : public ForwardingDisk {
                                          store_->get_first_retained_epoch());
     }
     host_.disk.remove_path(path);
+    observed_sizes_.erase(path);  // A later segment may get the name of one whose write failed.
   }
   void append_to_file(const std::string& path, std::span<const std::string_view> parts) override {
     announce_step(path);
