@@ -265,12 +265,15 @@ void ApiClient::send_request(ConnectionPool::Connection connection, const ProbeO
   pool_.keep_connection(std::move(connection), response.status == kHttpOk);
   if (response.status == kHttpOk) return;
   const std::string message = parse_error_body(response.body);
+  // During an upgrade, other collectors may have the route.
+  const bool lacks_route = response.status == kHttpNotFound && message.starts_with("no route ");
+  if (response.status == kHttpInternalError || lacks_route) {
+    throw ServerFailureError("{} (status {} from {})", message, response.status,
+                             format_address(address));
+  }
   switch (response.status) {
     case kHttpUnauthorized:
       throw TokenRefusedError("{}", message);
-    case kHttpInternalError:
-      throw ServerFailureError("{} (status {} from {})", message, response.status,
-                               format_address(address));
     case kHttpBadRequest:
     case kHttpForbidden:
     case kHttpContentTooLarge:

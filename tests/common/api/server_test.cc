@@ -67,6 +67,16 @@ TEST_F(ServerTest, PassesParametersAndBodyUnchanged) {
   EXPECT_EQ(fetch_from({start_echo_server()}), "a+b,c &d=%41/é;body");
 }
 
+TEST_F(ServerTest, ClientPassesOverAServerThatLacksTheRoute) {
+  request_.path = "/v1/new";
+  const auto handle = [](const ApiRequest&) { return ApiResponse{"answer"}; };
+  const Address old_server = start_echo_server();
+  const Address new_server =
+      start_server(handle, kToken, {{"POST", request_.path, "", {}, handle}});
+  EXPECT_EQ(fetch_from({old_server, new_server}), "answer");
+  EXPECT_THROW(fetch_from({old_server}), Error);
+}
+
 TEST_F(ServerTest, SilentRequestIsNeitherRepeatedNorEndedUntilItsProgressStops) {
   constexpr int kAdvancingPollCount = 6;
   std::atomic<int> request_count = 0;
