@@ -1,5 +1,6 @@
 """The live view during a flood that enters at every edge router, and with some nodes stopped."""
 
+import http.client
 import json
 import os
 import re
@@ -10,6 +11,7 @@ import urllib.request
 from collections import Counter
 from contextlib import contextmanager
 from itertools import pairwise
+from urllib.parse import urlsplit
 
 import pytest
 from browser import start_browser
@@ -134,6 +136,26 @@ def test_command_filters_and_names_a_paused_router_with_a_collector_paused(clust
 )
 def test_invalid_option_is_refused(cluster, option):
     cluster.run_client("top", option, expected_status=2)
+
+
+@pytest.mark.parametrize(
+    "threshold",
+    [
+        {"prefixes": ["10.0.0.0/8"]},
+        {"prefixes": [], "min_bits_per_second": 1},
+        {"prefixes": ["10.0.0.0/33"], "min_bits_per_second": 1},
+        {"prefixes": ["10.0.0.0/8"], "min_bits_per_second": "1"},
+        {"prefixes": ["10.0.0.0/8"], "min_bits_per_second": -1},
+        {"prefixes": ["10.0.0.0/8"], "min_bits_per_second": 1, "min_bytes_per_second": 1},
+        "10.0.0.0/8",
+    ],
+)
+def test_invalid_threshold_is_refused(cluster, threshold):
+    address = urlsplit(cluster.api_urls[0]).netloc
+    connection = http.client.HTTPSConnection(address, context=cluster.tls_context)
+    headers = {"Authorization": f"Bearer {cluster.token}"}
+    connection.request("POST", "/v1/top", json.dumps([threshold]), headers)
+    assert connection.getresponse().status == 400
 
 
 def test_request_needs_a_token(cluster, monkeypatch):

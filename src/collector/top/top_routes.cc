@@ -50,6 +50,37 @@ std::optional<size_t> parse_choice(const ApiRequest& request, const std::string&
   return choice - choices.begin();
 }
 
+// Throws InputError and nlohmann::json::exception.
+void add_thresholds(const nlohmann::json& item, std::vector<TopThreshold>& thresholds) {
+  TopMinRates min_rates;
+  size_t key_count = 1;
+  for (size_t metric = 0; metric < kTopMetricCount; ++metric) {
+    const std::string name = "min_" + get_rate_name(metric);
+    if (!item.contains(name)) continue;
+    if (min_rates[metric].emplace(item[name].get<double>()) < 0) {
+      throw InputError("{} must not be negative", name);
+    }
+    ++key_count;
+  }
+  if (key_count == 1 || key_count != item.size()) {
+    throw InputError("a threshold needs prefixes and a minimum rate, and has no other keys");
+  }
+  for (const auto& prefix : item.at("prefixes")) {
+    thresholds.push_back({parse_address_range(prefix.get<std::string>()), min_rates});
+  }
+}
+
+std::vector<TopThreshold> parse_thresholds(const std::string& body) {
+  std::vector<TopThreshold> thresholds;
+  try {
+    for (const auto& item : nlohmann::json::parse(body)) add_thresholds(item, thresholds);
+  } catch (const nlohmann::json::exception& error) {
+    throw InputError("the body is not an array of thresholds: {:.200}", error.what());
+  }
+  if (thresholds.empty()) throw InputError("the body has no prefix");
+  return thresholds;
+}
+
 TopQuery parse_top_query(const ApiRequest& request) {
   constexpr double kMaxRate = 1e18;
   const double window_seconds = convert_to_seconds(kTopWindowUs);
@@ -65,6 +96,7 @@ TopQuery parse_top_query(const ApiRequest& request) {
   }
   query.order = static_cast<TopMetric>(parse_choice(request, "sort", kMetricNames).value_or(0));
   query.limit = request.get_integer("limit", 1, kMaxTopLimit).value_or(query.limit);
+  if (request.method == "POST") query.thresholds = parse_thresholds(request.body);
   return query;
 }
 
@@ -187,23 +219,32 @@ ApiRoutes make_top_routes(const Deployment& deployment, TopSubscriber& subscribe
   std::vector<ApiParameter> parameters = {
       {"direction", "destinations or sources. Default: both"},
       {"seconds", "The length of the period, 0.25 to 5 in steps of 0.25. Default: 1", "number"},
-      {"prefix", "Only the addresses in any of these prefixes", "array"},
       {"sort", "packets (the default), bits or flows"},
       {"limit", "At most this many addresses per direction, up to 10000. Default: 10", "integer"},
       {"after_us", "Waits up to 1 s for a period that ends after this time", "integer"}};
+  ApiRoute route{.method = "GET",
+                 .path = "/v1/top",
+                 .summary = "The heaviest destinations and sources of the last seconds",
+                 .parameters = std::move(parameters),
+                 .handle = std::bind_front(
+                     serve_top, TopSources{deployment, subscriber, std::move(get_time_us)}),
+                 .response_description =
+                     "Lower bounds on the rates of the packets that enter the "
+                     "network, and the routers that did not report. Needs no quorum"};
+  ApiRoute post_route = route;
+  post_route.method = "POST";
+  post_route.summary = "The addresses that reach the minimum rates of their prefixes";
+  post_route.body_description =
+      "An array of objects with prefixes, and min_packets_per_second, min_bits_per_second or "
+      "min_flows_per_second";
+  post_route.is_read_only = true;
+  route.parameters.push_back({"prefix", "Only the addresses in any of these prefixes", "array"});
   for (size_t metric = 0; metric < kTopMetricCount; ++metric) {
-    parameters.push_back({"min_" + get_rate_name(metric),
-                          "Only the addresses that reach this or another given minimum", "number"});
+    route.parameters.push_back({"min_" + get_rate_name(metric),
+                                "Only the addresses that reach this or another given minimum",
+                                "number"});
   }
-  return {
-      {.method = "GET",
-       .path = "/v1/top",
-       .summary = "The heaviest destinations and sources of the last seconds",
-       .parameters = std::move(parameters),
-       .handle =
-           std::bind_front(serve_top, TopSources{deployment, subscriber, std::move(get_time_us)}),
-       .response_description = "Lower bounds on the rates of the packets that enter the "
-                               "network, and the routers that did not report. Needs no quorum"}};
+  return {route, post_route};
 }
 
 }  // namespace flowstitch::collector

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "collector/top/report_reader.h"
+#include "collector/top/threshold_table.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -82,18 +83,9 @@ class TopSummarizer {
       : routers_(routers),
         query_(query),
         seconds_(convert_to_seconds(query.window_count * kTopWindowUs)),
-        has_min_rates_(std::ranges::count(query.min_rates, std::optional<double>()) <
-                       kTopMetricCount),
-        prefixes_(query.prefixes),
-        reader_(query.direction) {
-    // Prefixes are nested or disjoint, so only the outermost ones remain.
-    std::ranges::sort(prefixes_, [](const AddressRange& first, const AddressRange& second) {
-      return std::tie(first.first, second.last) < std::tie(second.first, first.last);
-    });
-    const auto nested = std::ranges::unique(
-        prefixes_, [](const auto& outer, const auto& inner) { return inner.last <= outer.last; });
-    prefixes_.erase(nested.begin(), nested.end());
-  }
+        has_min_rates_(!query.thresholds.empty() || query.min_rates != TopMinRates()),
+        thresholds_(query),
+        reader_(query.direction) {}
 
   TopSummary summarize(std::span<const NumericAddress> pinned_addresses) && {
     add_reports();
@@ -105,18 +97,12 @@ class TopSummarizer {
   }
 
  private:
-  bool matches_prefixes(const NumericAddress& address) const {
-    if (prefixes_.empty()) return true;
-    const auto prefix = std::ranges::lower_bound(prefixes_, address, {}, &AddressRange::last);
-    return prefix != prefixes_.end() && prefix->first <= address;
-  }
-
   // With minimums, the greatest ratio of a rate to its minimum, and otherwise the sorted rate.
-  double compute_rank(const TopRates& rates) const {
+  double compute_rank(const TopRates& rates, const TopMinRates& min_rates) const {
     if (!has_min_rates_) return rates[query_.order];
     double ratio = 0;
     for (size_t metric = 0; metric < kTopMetricCount; ++metric) {
-      const std::optional<double>& min_rate = query_.min_rates[metric];
+      const std::optional<double>& min_rate = min_rates[metric];
       if (min_rate) ratio = std::max(ratio, *min_rate == 0 ? 1 : rates[metric] / *min_rate);
     }
     return ratio;
@@ -183,9 +169,11 @@ class TopSummarizer {
   void add_to_cells(const pb::TopCounts& counts) {
     for (int index = 0; index < reader_.get_address_count(); ++index) {
       const NumericAddress address = reader_.get_address(index);
-      if (!matches_prefixes(address)) continue;
+      const TopMinRates* min_rates = thresholds_.find_min_rates(address);
+      if (min_rates == nullptr) continue;
       FilterCell& cell = find_cell(address);
-      cell.estimate_sum += static_cast<float>(compute_rank(estimate_rates(counts, index)));
+      cell.estimate_sum +=
+          static_cast<float>(compute_rank(estimate_rates(counts, index), *min_rates));
       if (has_min_rates_) continue;
       TopTotals totals;
       add_entry(counts, index, totals);
@@ -206,7 +194,10 @@ class TopSummarizer {
 
   void add_addresses(double min_estimate) {
     visit_addresses([&](RouterId /*router*/, const NumericAddress& address, int index) {
-      if (!matches_prefixes(address) || find_cell(address).estimate_sum < min_estimate) return;
+      if (find_cell(address).estimate_sum < min_estimate ||
+          thresholds_.find_min_rates(address) == nullptr) {
+        return;
+      }
       const pb::TopCounts& counts = *reader_.read_counts();
       TopTotals& totals = totals_[address];
       add_entry(counts, index, totals);
@@ -220,7 +211,7 @@ class TopSummarizer {
     std::vector<RankedAddress> listed;
     for (const auto& [address, totals] : totals_) {
       const TopRates rates = totals.compute_rates(seconds_);
-      if (has_min_rates_ && compute_rank(rates) < 1) continue;
+      if (has_min_rates_ && compute_rank(rates, *thresholds_.find_min_rates(address)) < 1) continue;
       listed.push_back({rates[query_.order], &address, &totals});
     }
     summary_.is_truncated = listed.size() > query_.limit;
@@ -297,7 +288,7 @@ class TopSummarizer {
     };
     std::vector<RankedAddress> candidates;
     for (const auto& [address, totals] : totals_) {
-      const double rank = compute_rank(totals.estimates);
+      const double rank = compute_rank(totals.estimates, *thresholds_.find_min_rates(address));
       const bool is_undercounted = totals.estimates[kTopPackets] * seconds_ >=
                                    kMinUndercount * static_cast<double>(totals.packet_count);
       if (totals.entry_count >= 2 && (!has_min_rates_ || rank >= kMinPinnedShare) &&
@@ -319,7 +310,7 @@ class TopSummarizer {
   const TopQuery& query_;
   const double seconds_;
   const bool has_min_rates_;
-  std::vector<AddressRange> prefixes_;  // Sorted and disjoint.
+  const ThresholdTable thresholds_;
   TopReportReader reader_;
   std::vector<std::pair<RouterId, const SharedBytes*>> valid_reports_;
   const TopAddressHash hash_;

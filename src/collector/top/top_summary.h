@@ -16,14 +16,24 @@ enum TopMetric : uint8_t { kTopPackets, kTopBits, kTopFlows, kTopMetricCount };
 
 using TopRates = std::array<double, kTopMetricCount>;  // Per second.
 
+// If any is set, an address must reach one of them.
+using TopMinRates = std::array<std::optional<double>, kTopMetricCount>;
+
+struct TopThreshold {
+  AddressRange prefix;
+  TopMinRates min_rates;
+};
+
 struct TopQuery {
   TopDirection direction = kTopDestinations;
   TopWindow window_count = 1;
   std::vector<AddressRange> prefixes;  // Empty for all addresses.
-  // If any is set, an address must reach one of them.
-  std::array<std::optional<double>, kTopMetricCount> min_rates;
+  TopMinRates min_rates;
   TopMetric order = kTopPackets;
   size_t limit = 10;
+  // Instead of `prefixes` and `min_rates`: an address must reach one of those that contain it. Each
+  // has a minimum.
+  std::vector<TopThreshold> thresholds;
 };
 
 struct TopIngress {

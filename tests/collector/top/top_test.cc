@@ -222,6 +222,58 @@ TEST_F(TopTest, PrefixesSelectAddressesOfTheirIpVersion) {
   EXPECT_EQ(list_rates({"192.0.2.2/31", "c000::/16"}), std::vector<double>{12});
 }
 
+TEST_F(TopTest, AddressNeedsOneThresholdAmongThePrefixesThatContainIt) {
+  constexpr uint32_t kAddressCount = 64;
+  add_routers(1);
+  for (uint32_t address = 0; address < kAddressCount; ++address) {
+    add_packet(0, make_packet(1, address, 1 + address % 5), 0, 1 + address % 7);
+  }
+  finish_windows();
+  for (int round = 0; round < 200; ++round) {
+    TopQuery query{.limit = kAddressCount};
+    std::set<NumericAddress> expected;
+    for (int count = 0; count < 1 + round % 12; ++count) {
+      auto& [prefix, min_rates] = query.thresholds.emplace_back();
+      prefix = make_prefix_range(make_ipv4(random() % kAddressCount), 26 + random() % 7);
+      const bool is_bit_rate = random() % 2 == 0;
+      const double min_rate = min_rates[is_bit_rate].emplace(random() % (is_bit_rate ? 1200 : 32));
+      for (uint32_t address = 0; address < kAddressCount; ++address) {
+        const double rate = 4 * (1 + address % 7) * (is_bit_rate ? 8 * (1 + address % 5) : 1);
+        const NumericAddress host = make_ipv4(address);
+        if (prefix.first <= host && host <= prefix.last && rate >= min_rate) expected.insert(host);
+      }
+    }
+    std::set<NumericAddress> listed;
+    for (const TopRow& row : request_summary(query).rows) listed.insert(row.address);
+    ASSERT_EQ(listed, expected) << round;
+  }
+}
+
+TEST_F(TopTest, BusyServersBelowTheirOwnThresholdDoNotHideALightAttack) {
+  constexpr RouterId kRouterCount = 100;
+  constexpr uint32_t kServerCount = 200;
+  add_routers(kRouterCount);
+  const auto finds_victim = [&](const TopQuery& query) {
+    bool has_row = false;
+    for (int window = 0; window < 4; ++window) {
+      for (RouterId router = 0; router < kRouterCount; ++router) {
+        for (uint32_t server = 1; server <= kServerCount; ++server) {
+          add_packet(router, make_packet(1, server), 0, 15);
+        }
+        add_packet(router, make_packet(1, kVictim), 0, 5);
+      }
+      finish_windows();
+      has_row |=
+          std::ranges::count(request_summary(query).rows, make_ipv4(kVictim), &TopRow::address) > 0;
+    }
+    return has_row;
+  };
+  ASSERT_FALSE(finds_victim({.min_rates = {1500}, .limit = 10'000}));
+  EXPECT_TRUE(finds_victim({.limit = 10'000,
+                            .thresholds = {{parse_address_range("0.0.0.0/0"), {1e6}},
+                                           {parse_address_range("192.0.2.0/24"), {1500}}}}));
+}
+
 TEST_F(TopTest, AttackThatIsLightAtEveryRouterIsCountedExactlyInTheNextWindow) {
   constexpr RouterId kRouterCount = 200;
   constexpr int kPacketCount = 10'000;
