@@ -22,15 +22,16 @@ def test_flood_fires_once_and_resolves_across_a_restart_and_a_paused_collector(t
         at=FLOOD_START_SECONDS,
         kind="flood",
         duration=FLOOD_SECONDS,
-        **flood
+        **flood,
     )
     append_table(scenario_path, "event", at=2, kind="pause", node="collector:0", duration=32)
     rule = {"prefixes": ["0.0.0.0/0", "::/0"], "resolve_after": "5s"}
+    unused_prefixes = [f"ff02:{index:x}::/32" for index in range(5000)] + ["255.255.255.255"]
     rules = format_rules(
         "rule",
         {**rule, "name": "flood", "min_flows_per_second": FLOWS_PER_SECOND / 4},
         {**rule, "name": "larger", "min_flows_per_second": FLOWS_PER_SECOND * 2},
-        {"name": "elsewhere", "prefixes": ["255.255.255.255"], "min_packets_per_second": 1000},
+        {"name": "elsewhere", "prefixes": unused_prefixes, "min_packets_per_second": 1000},
     )
     with start_cluster(scenario_path, tmp_path / "run") as cluster:
         watch = Watch(cluster.config_path, tmp_path)

@@ -4,8 +4,9 @@ import json
 import socket
 import subprocess
 import threading
+import time
 import urllib.request
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from http.server import BaseHTTPRequestHandler, HTTPServer
 
 from cluster_support import PROGRAM, wait_until
@@ -54,7 +55,7 @@ class Watch:
 
 
 @contextmanager
-def run_webhook(get_status):
+def run_webhook(get_status, tls_context=None, has_endless_body=False):
     """Yields its URL and the accepted alerts. `get_status` receives each request's alerts."""
     accepted_alerts = []
 
@@ -63,17 +64,24 @@ def run_webhook(get_status):
             alerts = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["alerts"]
             is_authorized = self.headers["Authorization"] == "Basic dXNlcjpwQHNz"
             status = get_status(alerts) if is_authorized and self.path == "/a%20b?k=1" else 401
-            if status == 200:
+            if status in (200, 204):
                 accepted_alerts.extend(alerts)
             self.send_response(status)
             self.end_headers()
+            with suppress(ConnectionError):
+                while has_endless_body:
+                    self.wfile.write(b" ")
+                    time.sleep(0.01)
 
         def log_message(self, *arguments):
             pass
 
     with HTTPServer(("127.0.0.1", 0), Handler) as server:
+        if tls_context:
+            server.socket = tls_context.wrap_socket(server.socket, server_side=True)
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        yield f"http://user:p%40ss@127.0.0.1:{server.server_port}/a%20b?k=1", accepted_alerts
+        scheme = "https" if tls_context else "http"
+        yield f"{scheme}://user:p%40ss@127.0.0.1:{server.server_port}/a%20b?k=1", accepted_alerts
         server.shutdown()
 
 

@@ -1,9 +1,13 @@
 #include "client/watch/alert_queue.h"
 
+#include <unistd.h>
+
+#include <cstring>
 #include <filesystem>
 #include <set>
 
 #include "client/follow/output_file.h"
+#include "client/watch/retry.h"
 #include "common/api/json_text.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
@@ -17,6 +21,16 @@ constexpr size_t kMaxBatchAlertCount = 500;
 constexpr int64_t kRefreshIntervalUs = 30 * kSecondUs;
 constexpr const char* kUrgentExtension = ".threshold";
 constexpr const char* kOrdinaryExtension = ".hunt";
+
+// Empty if the file is corrupt, or has been deleted to free space.
+Alerts read_saved_alerts(const std::string& path) {
+  try {
+    return Alert::parse(read_file(path)).get<Alerts>();
+  } catch (const std::exception& error) {
+    log_error("{} is unreadable, and its alerts are skipped: {}", path, error.what());
+    return {};
+  }
+}
 
 }  // namespace
 
@@ -33,12 +47,15 @@ AlertQueue::AlertQueue(AlertSink sink, const std::string& state_directory)
   }
 }
 
-void AlertQueue::add_alerts(const Alerts& alerts) { add_batches(alerts, /*is_urgent=*/false); }
-void AlertQueue::add_urgent_alerts(const Alerts& alerts) {
-  add_batches(alerts, /*is_urgent=*/true);
+void AlertQueue::add_alerts(const Alerts& alerts, const std::stop_token& stop) {
+  add_batches(alerts, /*is_urgent=*/false, stop);
 }
 
-void AlertQueue::add_batches(const Alerts& alerts, bool is_urgent) {
+void AlertQueue::add_urgent_alerts(const Alerts& alerts) {
+  add_batches(alerts, /*is_urgent=*/true, {});
+}
+
+void AlertQueue::add_batches(const Alerts& alerts, bool is_urgent, const std::stop_token& stop) {
   for (auto begin = alerts.begin(); begin != alerts.end();) {
     const auto end = begin + std::min<ptrdiff_t>(kMaxBatchAlertCount, alerts.end() - begin);
     Batch batch{.alerts = Alerts(std::exchange(begin, end), end)};
@@ -48,8 +65,9 @@ void AlertQueue::add_batches(const Alerts& alerts, bool is_urgent) {
     if (!directory_.empty()) {
       const std::string path = fmt::format("{}/{:020}{}", directory_, number,
                                            is_urgent ? kUrgentExtension : kOrdinaryExtension);
+      const auto save_batch = [&] { write_file(path, format_json(*batch.alerts), 0600); };
       try {
-        write_file(path, format_json(*batch.alerts), 0600);
+        is_urgent ? save_batch() : retry_write(stop, save_batch);
         batch = {path};
       } catch (const std::exception& error) {
         if (!is_urgent) throw;
@@ -80,9 +98,13 @@ void AlertQueue::deliver_or_set_aside(const Alerts& alerts) {
     const std::string line = format_json(alerts.at(0));
     log_error("{}; the alert is {}", error.what(), line);
     if (directory_.empty()) return;
-    OutputFile file(directory_ + "/refused.jsonl");
-    file.append_bytes(line + '\n');
-    file.sync_file();
+    try {
+      OutputFile file(directory_ + "/refused.jsonl");
+      file.append_bytes(line + '\n');
+      file.sync_file();
+    } catch (const Error& write_error) {
+      log_error("{}", write_error.what());
+    }
   }
 }
 
@@ -112,12 +134,11 @@ bool AlertQueue::deliver_batch(const std::stop_token& stop) {
   lock.unlock();
   if (batch.alerts) {
     deliver_or_set_aside(*batch.alerts);
-  } else if (const Alert saved = Alert::parse(read_file(batch.path), nullptr, false);
-             saved.is_array()) {
-    deliver_or_set_aside(saved.get<Alerts>());
-    std::filesystem::remove(batch.path);
-  } else {
-    log_error("{} is corrupt, and its alerts are skipped", batch.path);
+  } else if (const Alerts saved = read_saved_alerts(batch.path); !saved.empty()) {
+    deliver_or_set_aside(saved);
+    if (unlink(batch.path.c_str()) != 0 && errno != ENOENT) {
+      log_error("cannot delete {}: {}", batch.path, strerror(errno));
+    }
   }
   lock.lock();
   batches.pop_front();

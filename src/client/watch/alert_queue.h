@@ -16,8 +16,8 @@ class AlertQueue {
   // Continues with the alerts in `state_directory`. If that is empty, they stay in memory.
   AlertQueue(AlertSink sink, const std::string& state_directory);
 
-  // Returns once the alerts are durable. Throws Error if they cannot be saved.
-  void add_alerts(const Alerts& alerts);
+  // Returns once the alerts are durable. Throws if they cannot be saved until `stop` is requested.
+  void add_alerts(const Alerts& alerts, const std::stop_token& stop);
   // These precede the others, and stay in memory if they cannot be saved.
   void add_urgent_alerts(const Alerts& alerts);
   // The alerts to repeat if the sink needs that.
@@ -33,7 +33,7 @@ class AlertQueue {
     std::optional<Alerts> alerts;
   };
 
-  void add_batches(const Alerts& alerts, bool is_urgent);
+  void add_batches(const Alerts& alerts, bool is_urgent, const std::stop_token& stop);
   void deliver_or_set_aside(const Alerts& alerts);
   void refresh_firing_alerts();
 

@@ -17,6 +17,36 @@ constexpr std::chrono::seconds kConnectTimeout{3};
 constexpr std::chrono::seconds kResponseTimeout{10};
 constexpr int kHttpUnprocessableContent = 422;
 
+struct SinkResponse {
+  int status = 0;
+  bool has_location = false;
+  std::string body;  // Its beginning.
+};
+
+// Only the status matters, so an endless body takes neither memory nor time. Throws
+// UnavailableError.
+SinkResponse post_request(httplib::ClientImpl& client, httplib::Request request,
+                          const std::string& name) {
+  constexpr size_t kMaxBodyBytes = 4096;
+  SinkResponse response;
+  std::chrono::steady_clock::time_point deadline;
+  request.response_handler = [&](const httplib::Response& header) {
+    response = {header.status, header.has_header("Location")};
+    deadline = std::chrono::steady_clock::now() + std::chrono::seconds(1);
+    return true;
+  };
+  request.content_receiver = [&](const char* bytes, size_t size, uint64_t, uint64_t) {
+    response.body.append(bytes, size);
+    return response.body.size() < kMaxBodyBytes && std::chrono::steady_clock::now() < deadline;
+  };
+  const httplib::Result result = client.send(request);
+  if (result) response.status = result->status;  // Status 204 reaches no handler.
+  if (response.status == 0) {
+    throw UnavailableError("cannot reach {}: {}", name, httplib::to_string(result.error()));
+  }
+  return response;
+}
+
 // Returns a function that posts JSON to `url_text`, with `path_suffix` after its path.
 std::function<void(const Alert&)> make_json_poster(const std::string& name,
                                                    const std::string& url_text,
@@ -45,18 +75,21 @@ std::function<void(const Alert&)> make_json_poster(const std::string& name,
   client->set_url_encode(false);
   if (url.has_userinfo()) client->set_basic_auth(url.user(), url.password());
   return [client, name, target = std::string(url.encoded_target())](const Alert& body) {
-    const httplib::Result result = client->Post(target, format_json(body), "application/json");
-    if (!result) {
-      throw UnavailableError("cannot reach {}: {}", name, httplib::to_string(result.error()));
-    }
-    const int status = result->status;
+    httplib::Request request;
+    request.method = "POST";
+    request.path = target;
+    request.body = format_json(body);
+    request.set_header("Content-Type", "application/json");
+    const auto [status, has_location, text] = post_request(*client, std::move(request), name);
     if (status / 100 == kHttpOk / 100) return;
     if (status == kHttpBadRequest || status == kHttpContentTooLarge ||
         status == kHttpUnprocessableContent) {
       throw InputError("{} refuses alerts with status {}: {:.200}", name, status,
-                       format_json_string(result->body));
+                       format_json_string(text));
     }
-    throw UnavailableError("{} answers with status {}", name, status);
+    // A redirect is not followed, because it would pass the password and the alerts to any host.
+    throw UnavailableError("{} answers with status {}{}", name, status,
+                           has_location ? ", so configure the final URL" : "");
   };
 }
 

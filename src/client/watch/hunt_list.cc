@@ -24,6 +24,29 @@ std::string join_cells(const std::vector<const ListCell*>& cells) {
 
 }  // namespace
 
+std::vector<AddressRange> subtract_ranges(const std::vector<AddressRange>& ranges,
+                                          const std::vector<AddressRange>& removed) {
+  const auto add_offset = [](const NumericAddress& address, int offset) {
+    return convert_to_address(address.ip_version, convert_to_integer(address) + offset);
+  };
+  std::vector<AddressRange> difference;
+  auto next_removed = removed.begin();
+  NumericAddress last_handled{.ip_version = 0};  // Initially below every address.
+  for (AddressRange range : ranges) {
+    while (last_handled < range.last) {
+      if (last_handled >= range.first) range.first = add_offset(last_handled, 1);
+      const bool may_overlap = next_removed != removed.end() && next_removed->first <= range.last;
+      if (may_overlap && next_removed->first <= range.first) {
+        last_handled = std::max(last_handled, next_removed++->last);
+      } else {
+        last_handled = may_overlap ? add_offset(next_removed->first, -1) : range.last;
+        difference.push_back({range.first, last_handled});
+      }
+    }
+  }
+  return difference;
+}
+
 bool precedes_range(const AddressRange& first, const AddressRange& second) {
   return std::tie(first.first, second.last) < std::tie(second.first, first.last);
 }
@@ -40,6 +63,7 @@ HuntList::HuntList(const std::string& path, const std::string& column) {
     }
   };
   visit_address_list({read_file(path, kMaxInputFileBytes), path, column}, add_entry);
+  entries_.shrink_to_fit();
   std::ranges::stable_sort(entries_, precedes_range, &Entry::range);
   entries_.erase(std::ranges::unique(entries_, {}, &Entry::range).begin(), entries_.end());
 }

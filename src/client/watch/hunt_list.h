@@ -27,6 +27,11 @@ class HuntList {
   std::vector<Entry> entries_;
 };
 
+// The addresses of `ranges` that `removed` lacks, as ascending, disjoint ranges. Both arguments
+// ascend by their first address.
+std::vector<AddressRange> subtract_ranges(const std::vector<AddressRange>& ranges,
+                                          const std::vector<AddressRange>& removed);
+
 // The order of HuntList::list_ranges: a range precedes those that it contains.
 bool precedes_range(const AddressRange& first, const AddressRange& second);
 

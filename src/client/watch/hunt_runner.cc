@@ -61,10 +61,12 @@ Alerts HuntRunner::fetch_answers(std::span<const HuntRule> hunts, ApiRequest req
   while (!hunts.empty()) {
     pb::HuntRequest message;
     message.set_is_dry_run(is_dry_run);
-    for (size_t byte_count = 0; !hunts.empty() && message.hunts_size() < kMaxHuntCount;
-         hunts = hunts.subspan(1)) {
+    for (size_t byte_count = 0, range_count = 0;
+         !hunts.empty() && message.hunts_size() < kMaxHuntCount; hunts = hunts.subspan(1)) {
       byte_count += hunts[0].definition.ByteSizeLong() + kHuntOverheadBytes;
-      if (byte_count > kMaxRequestBodyBytes && message.hunts_size() > 0) break;
+      range_count += count_ranges(hunts[0].definition.list());
+      const bool is_full = byte_count > kMaxRequestBodyBytes || range_count > kMaxHuntRangeCount;
+      if (is_full && message.hunts_size() > 0) break;
       pb::Hunt& hunt = *message.add_hunts() = hunts[0].definition;
       if (is_dry_run && hunt.has_list()) hunt.mutable_list()->Clear();
     }
@@ -126,14 +128,12 @@ std::vector<HuntRule> LookBackState::list_pending_hunts(std::span<const HuntRule
     if (rule.look_back_us == 0) continue;
     const auto searched = std::ranges::find(searched_.hunts(), rule.name, &pb::Hunt::name);
     if (searched == searched_.hunts().end() ||
-        get_search_key(*searched) != get_search_key(rule.definition)) {
+        get_search_key(*searched) != get_search_key(rule.definition) ||
+        searched->look_back_us() < rule.look_back_us) {
       pending.push_back(rule);
     } else if (rule.list) {
-      std::vector<AddressRange> searched_ranges = unpack_ranges(searched->list());
-      std::ranges::sort(searched_ranges, precedes_range);
-      std::vector<AddressRange> new_ranges;
-      std::ranges::set_difference(rule.list->list_ranges(), searched_ranges,
-                                  std::back_inserter(new_ranges), precedes_range);
+      std::vector<AddressRange> new_ranges =
+          subtract_ranges(rule.list->list_ranges(), unpack_ranges(searched->list()));
       if (new_ranges.empty()) continue;
       *pending.emplace_back(rule).definition.mutable_list() = pack_ranges(std::move(new_ranges));
     }
@@ -144,7 +144,8 @@ std::vector<HuntRule> LookBackState::list_pending_hunts(std::span<const HuntRule
 void LookBackState::mark_searched(std::span<const HuntRule> hunts) {
   pb::HuntRequest searched;
   for (const HuntRule& rule : hunts) {
-    if (rule.look_back_us > 0) *searched.add_hunts() = rule.definition;
+    if (rule.look_back_us == 0) continue;
+    (*searched.add_hunts() = rule.definition).set_look_back_us(rule.look_back_us);
   }
   if (!path_.empty()) write_file(path_, searched.SerializeAsString(), 0600);
   searched_ = std::move(searched);

@@ -36,7 +36,7 @@ class LookBackState {
   // An empty `state_directory` keeps the state in memory. Throws InputError.
   explicit LookBackState(const std::string& state_directory);
 
-  // The hunts that look back, each with only the entries that it has not searched for.
+  // The hunts that look back, each with only the addresses that it has not searched for.
   std::vector<HuntRule> list_pending_hunts(std::span<const HuntRule> hunts) const;
   // Replaces the state, so that an entry that leaves its list and returns is new again.
   void mark_searched(std::span<const HuntRule> hunts);

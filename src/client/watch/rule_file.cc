@@ -152,6 +152,11 @@ std::shared_ptr<const HuntList> RuleFile::read_list(const std::string& name,
   CachedList& cached = lists_[{path, column}];
   if (cached.list && cached.status == status) return cached.list;
   try {
+    std::error_code ignored_error;
+    // A download truncates the file before it fails. A list without entries has a comment.
+    if (cached.list && std::filesystem::is_empty(path, ignored_error)) {
+      throw InputError("{} has 0 bytes", path);
+    }
     cached.list = std::make_shared<const HuntList>(path, column);
   } catch (const InputError& error) {
     if (!cached.list) throw;

@@ -9,7 +9,7 @@
 namespace flowstitch::client {
 namespace {
 
-constexpr size_t kMaxRequestedPrefixCount = 100;
+constexpr const char* kReportingCountName = "reporting_router_count";
 constexpr const char* kMaxListedAddressCount = "10000";
 
 // The longest one.
@@ -28,9 +28,17 @@ bool reaches_threshold(const ThresholdRule& rule, const Alert& destination) {
   return false;
 }
 
+size_t count_reporting_routers(const Alert& view) {
+  return view.at("router_count").get<size_t>() - view.at("missing_routers").size();
+}
+
 // An address that is absent from `view` is below the thresholds only if its routers have reported.
+// `alert` lists only the heaviest ones.
 bool shows_ingress_traffic(const Alert& view, const Alert& alert) {
-  if (lacks_most_routers(view) || view.at("destinations").at("is_truncated")) return false;
+  if (2 * count_reporting_routers(view) < alert.value(kReportingCountName, size_t{0}) ||
+      view.at("destinations").at("is_truncated")) {
+    return false;
+  }
   const Alert& missing_routers = view.at("missing_routers");
   return std::ranges::none_of(alert.at("ingress"), [&](const Alert& ingress) {
     return std::count(missing_routers.begin(), missing_routers.end(), ingress.at("router")) > 0;
@@ -40,30 +48,22 @@ bool shows_ingress_traffic(const Alert& view, const Alert& alert) {
 }  // namespace
 
 ApiRequest make_top_request(const std::vector<ThresholdRule>& rules) {
-  ApiRequest request{
-      .path = "/v1/top",
-      .parameters = {{"direction", "destinations"}, {"limit", kMaxListedAddressCount}}};
-  for (size_t index = 0; index < kRateNames.size(); ++index) {
-    std::set<double> min_rates;
-    for (const ThresholdRule& rule : rules) min_rates.insert(rule.min_rates[index]);
-    min_rates.erase(0);
-    if (min_rates.empty()) continue;
-    request.parameters.emplace(fmt::format("min_{}", kRateNames[index]),
-                               fmt::format("{:.0f}", std::floor(*min_rates.begin())));
-  }
-  std::set<std::string> prefixes;
+  Alert thresholds = Alert::array();
   for (const ThresholdRule& rule : rules) {
+    Alert threshold;
     for (const AddressRange& prefix : rule.prefixes) {
-      prefixes.insert(format_prefix(prefix));
-      if (prefixes.size() > kMaxRequestedPrefixCount) return request;
+      threshold["prefixes"].push_back(format_prefix(prefix));
     }
+    for (size_t index = 0; index < kRateNames.size(); ++index) {
+      if (rule.min_rates[index] == 0) continue;
+      threshold[fmt::format("min_{}", kRateNames[index])] = rule.min_rates[index];
+    }
+    thresholds.push_back(std::move(threshold));
   }
-  for (const std::string& prefix : prefixes) request.parameters.emplace("prefix", prefix);
-  return request;
-}
-
-bool lacks_most_routers(const Alert& view) {
-  return 2 * view.at("missing_routers").size() > view.at("router_count").get<size_t>();
+  return {.method = "POST",
+          .path = "/v1/top",
+          .parameters = {{"direction", "destinations"}, {"limit", kMaxListedAddressCount}},
+          .body = thresholds.dump()};
 }
 
 ThresholdTracker::ThresholdTracker(const Alerts& firing_alerts) {
@@ -89,9 +89,12 @@ std::set<ThresholdTracker::AlertKey> ThresholdTracker::fire_alerts(
                  {"prefix", key.second}, {"time_us", now_us},
                  {"since_us", now_us},   {"rule_prefix", format_prefix(*rule_prefix)}};
         alert.update(destination);
+        alert[kReportingCountName] = count_reporting_routers(view);
         alerts.push_back(alert);
       }
       for (const char* name : kRateNames) alert[name] = std::max(alert[name], destination.at(name));
+      alert[kReportingCountName] =
+          std::max(alert.value(kReportingCountName, size_t{0}), count_reporting_routers(view));
       alert["ingress"] = destination.at("ingress");
     }
   }

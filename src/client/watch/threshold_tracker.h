@@ -10,11 +10,8 @@
 
 namespace flowstitch::client {
 
-// The request to /v1/top for every destination that reaches one of `rules`, which are not empty.
+// The request to /v1/top for every destination that reaches one of `rules`.
 ApiRequest make_top_request(const std::vector<ThresholdRule>& rules);
-
-// Whether the collector of this answer of /v1/top hears from fewer than half of the routers.
-bool lacks_most_routers(const Alert& view);
 
 // Decides from the live view which destinations start and stop firing.
 class ThresholdTracker {
@@ -32,7 +29,7 @@ class ThresholdTracker {
 
  private:
   struct FiringAlert {
-    Alert alert;  // With the highest rates so far, and the latest ingress routers.
+    Alert alert;  // With the highest rates and router count so far, and the latest ingress routers.
     std::optional<int64_t> quiet_start_us;
   };
   using AlertKey = std::pair<std::string, std::string>;  // `rule` and `prefix`.

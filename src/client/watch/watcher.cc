@@ -6,7 +6,9 @@
 
 #include "client/follow/stop_signal.h"
 #include "client/watch/alert_queue.h"
+#include "client/watch/collector_selector.h"
 #include "client/watch/hunt_runner.h"
+#include "client/watch/retry.h"
 #include "client/watch/threshold_tracker.h"
 #include "common/api/json_text.h"
 #include "common/base/file.h"
@@ -20,10 +22,7 @@ namespace {
 using std::chrono::milliseconds;
 
 constexpr milliseconds kWatchPollInterval{400};  // For the files and the epochs.
-constexpr milliseconds kWatchRetryInterval{1000};
 constexpr milliseconds kTopTimeout{1500};
-constexpr int64_t kMinCollectorSwitchIntervalUs = 2 * kSecondUs;
-constexpr int64_t kRepeatedWarningIntervalUs = 60 * kSecondUs;
 
 // A value that one thread replaces and others read.
 template <typename Value>
@@ -41,20 +40,6 @@ class SharedValue {
  private:
   mutable std::mutex mutex_;
   Value value_{};
-};
-
-// Logs a lasting failure once a minute.
-class WarningLimiter {
- public:
-  void log_limited_warning(std::string_view message) {
-    const int64_t now_us = read_clock_us(CLOCK_MONOTONIC);
-    if (now_us < next_us_) return;
-    next_us_ = now_us + kRepeatedWarningIntervalUs;
-    log_warning("{}", message);
-  }
-
- private:
-  int64_t next_us_ = 0;
 };
 
 // Thresholds, hunts, look-backs and each sink have a thread, so that none delays another.
@@ -80,6 +65,8 @@ class Watcher {
       queue.set_firing_alerts(tracker_.list_firing_alerts());
       senders_.emplace_back(std::bind_front(&Watcher::deliver_alerts, this, std::ref(queue)));
     }
+    // The first thresholds do not wait until a collector has checked the hunts.
+    set_thresholds(unchecked_rules_.value().thresholds);
     for (const auto step : {&Watcher::poll_thresholds, &Watcher::poll_hunts, &Watcher::look_back}) {
       producers_.emplace_back(std::bind_front(&Watcher::repeat_step, this, step));
     }
@@ -124,11 +111,22 @@ class Watcher {
     int64_t epoch_us = 0;
   };
 
+  struct Thresholds {
+    std::vector<ThresholdRule> rules;
+    ApiRequest request;
+  };
+
+  void set_thresholds(const std::vector<ThresholdRule>& rules) {
+    thresholds_.set_value(
+        std::make_shared<const Thresholds>(Thresholds{rules, make_top_request(rules)}));
+  }
+
   void adopt_rules() {
     RuleSet& rules = unchecked_rules_.value();
     HuntRunner{clients_.cluster}.check_hunts(rules.hunts);
     log_info("watching {} threshold rules and {} hunts", rules.thresholds.size(),
              rules.hunts.size());
+    set_thresholds(rules.thresholds);
     rules_.set_value(std::make_shared<const RuleSet>(std::move(rules)));
     unchecked_rules_.reset();
   }
@@ -136,7 +134,7 @@ class Watcher {
   void repeat_step(Step step, const std::stop_token& stop) {
     for (WarningLimiter warnings; !stop.stop_requested();) {
       try {
-        if (rules_.get_value()) {
+        if (step == &Watcher::poll_thresholds || rules_.get_value()) {
           (this->*step)(stop);
         } else {
           sleep_unless_stopped(stop, milliseconds(10));
@@ -145,8 +143,7 @@ class Watcher {
         return fatal_error_.set_value(std::current_exception());
       } catch (const std::exception& error) {
         if (stop.stop_requested() || is_stopping()) return;
-        warnings.log_limited_warning(fmt::format("{}; retrying", error.what()));
-        sleep_unless_stopped(stop, kWatchRetryInterval);
+        warnings.wait_for_retry(error, stop);
       }
     }
   }
@@ -157,8 +154,7 @@ class Watcher {
       try {
         if (!queue.deliver_batch(stop) && stop.stop_requested()) return;
       } catch (const UnavailableError& error) {
-        warnings.log_limited_warning(fmt::format("{}; retrying", error.what()));
-        if (!sleep_unless_stopped(stop, kWatchRetryInterval)) return;
+        if (!warnings.wait_for_retry(error, stop)) return;
       } catch (const std::exception&) {
         return fatal_error_.set_value(std::current_exception());
       }
@@ -187,43 +183,36 @@ class Watcher {
         if (sleep_unless_stopped(has_answer, kTopTimeout)) cancellation.request_stop();
       });
       request.cancellation = cancellation.get_token();
+      const size_t index = selector_.get_index();
       request.parameters.erase("after_us");
       if (view_end_us_) request.parameters.emplace("after_us", std::to_string(*view_end_us_));
+      view_end_us_.reset();  // Another collector has another clock.
       try {
-        Alert view = Alert::parse(clients_.collectors[collector_index_]->fetch(request));
-        view_end_us_ = view.at("end_us").get<int64_t>();
-        if (lacks_most_routers(view) &&
-            read_clock_us(CLOCK_MONOTONIC) - switch_us_ >= kMinCollectorSwitchIntervalUs) {
-          switch_collector();
-        }
+        Alert view = Alert::parse(clients_.collectors[index]->fetch(request));
+        selector_.handle_view(view, read_clock_us(CLOCK_MONOTONIC));
+        if (selector_.get_index() == index) view_end_us_ = view.at("end_us").get<int64_t>();
         return view;
       } catch (const Error&) {
-        switch_collector();
+        selector_.select_next_collector();
         tracker_.restart_quiet_periods();
         if (attempt_count == clients_.collectors.size() || stop.stop_requested()) throw;
       }
     }
   }
 
-  void switch_collector() {
-    collector_index_ = (collector_index_ + 1) % clients_.collectors.size();
-    switch_us_ = read_clock_us(CLOCK_MONOTONIC);
-    view_end_us_.reset();
-  }
-
   void poll_thresholds(const std::stop_token& stop) {
-    const RulePointer rules = rules_.get_value();
+    const std::shared_ptr<const Thresholds> thresholds = thresholds_.get_value();
     Alert view;
-    if (rules->thresholds.empty()) {
+    if (thresholds->rules.empty()) {
       sleep_unless_stopped(stop, kWatchPollInterval);
     } else {
-      view = fetch_live_view(make_top_request(rules->thresholds), stop);
+      view = fetch_live_view(thresholds->request, stop);
       if (view.at("destinations").at("is_truncated")) {
         view_warnings_.log_limited_warning(
-            "too many destinations reach the lowest thresholds, so only the heaviest can fire");
+            "too many destinations reach their thresholds, so only the heaviest can fire");
       }
     }
-    const Alerts alerts = tracker_.update_alerts(rules->thresholds, view,
+    const Alerts alerts = tracker_.update_alerts(thresholds->rules, view,
                                                  read_clock_us(CLOCK_MONOTONIC), read_clock_us());
     if (alerts.empty()) return;
     const Alerts firing_alerts = tracker_.list_firing_alerts();
@@ -239,21 +228,42 @@ class Watcher {
     }
   }
 
-  void add_hunt_alerts(const Alerts& alerts) {
-    for (AlertQueue& queue : queues_) queue.add_alerts(alerts);
+  // Sends those of `alerts` that the log of the epoch at `start_us` lacks. Requires a lock on
+  // state_mutex_.
+  void add_epoch_alerts(int64_t start_us, Alerts alerts, const std::stop_token& stop) {
+    std::string log = state_.read_log(start_us);
+    remove_logged_alerts(alerts, log);
+    if (alerts.empty()) return;
+    // Before the log, so that a crash repeats hits and omits none.
+    for (AlertQueue& queue : queues_) queue.add_alerts(alerts, stop);
+    retry_write(stop, [&] { state_.replace_log(start_us, log); });
+  }
+
+  // An epoch that late records may revise is searched again, so its log must name these hits too.
+  void add_look_back_alerts(Alerts alerts, const std::stop_token& stop) {
+    const std::lock_guard lock(state_mutex_);
+    std::map<int64_t, Alerts> alerts_by_open_epoch;
+    Alerts other_alerts;
+    for (Alert& alert : alerts) {
+      const int64_t start_us = alert.at("start_us");
+      const bool is_open = alert.contains("match") && !state_.is_final(start_us) &&
+                           alert.at("end_us").get<int64_t>() > state_.get_open_start_us();
+      (is_open ? alerts_by_open_epoch[start_us] : other_alerts).push_back(std::move(alert));
+    }
+    for (AlertQueue& queue : queues_) queue.add_alerts(other_alerts, stop);
+    for (auto& [start_us, epoch_alerts] : alerts_by_open_epoch) {
+      add_epoch_alerts(start_us, std::move(epoch_alerts), stop);
+    }
   }
 
   void poll_hunts(const std::stop_token& stop) {
     const RulePointer rules = rules_.get_value();
+    std::unique_lock lock(state_mutex_);
     const std::optional<int64_t> last_searched_us = state_.find_last_output_start_us();
     follower_.poll_epochs(read_clock_us(), [&](const EpochRevision& epoch) {
       Alerts alerts = HuntRunner{clients_.cluster, stop}.run_hunts(
           rules->hunts, {epoch.epoch, epoch.epoch}, epoch.get_end_us() - epoch.start_us);
-      std::string log = state_.read_log(epoch.start_us);
-      remove_logged_alerts(alerts, log);
-      if (alerts.empty()) return;
-      add_hunt_alerts(alerts);  // Before the log, so that a crash repeats hits and omits none.
-      state_.replace_log(epoch.start_us, log);
+      add_epoch_alerts(epoch.start_us, std::move(alerts), stop);
     });
     if (look_back_job_.get_value().rules != rules) {
       const int64_t epoch_us = source_.list_epochs({.parameters = {{"from", "now"}}}).epoch_us;
@@ -262,6 +272,7 @@ class Watcher {
       look_back_job_.set_value(
           {rules, static_cast<Epoch>(std::max<int64_t>(last_us, 0) / epoch_us), epoch_us});
     }
+    lock.unlock();
     sleep_unless_stopped(stop, kWatchPollInterval);
   }
 
@@ -289,8 +300,8 @@ class Watcher {
       log_info("{} hunts have looked back to {}", hunts.size(),
                format_time(static_cast<int64_t>(range.first) * job.epoch_us));
     }
-    add_hunt_alerts(alerts);
-    look_back_state_.mark_searched(job.rules->hunts);
+    add_look_back_alerts(std::move(alerts), stop);
+    retry_write(stop, [&] { look_back_state_.mark_searched(job.rules->hunts); });
     looked_back_rules_ = job.rules;
   }
 
@@ -298,6 +309,7 @@ class Watcher {
   const WatchOptions& options_;
   SharedValue<std::exception_ptr> fatal_error_;
   SharedValue<RulePointer> rules_;
+  SharedValue<std::shared_ptr<const Thresholds>> thresholds_;
   SharedValue<LookBackJob> look_back_job_;
   std::deque<AlertQueue> queues_;
 
@@ -306,7 +318,8 @@ class Watcher {
   std::optional<RuleSet> unchecked_rules_;
   WarningLimiter reload_warnings_;
 
-  // Of poll_hunts. The others only read the directory's name.
+  // Of poll_hunts and look_back. The others only read the directory's name.
+  std::mutex state_mutex_;
   FollowState state_;
   ApiEpochSource source_{clients_.cluster, /*is_resumable=*/true};
   EpochFollower follower_{source_, state_, options_.follow};
@@ -317,8 +330,7 @@ class Watcher {
 
   // Of poll_thresholds.
   ThresholdTracker tracker_;
-  size_t collector_index_ = 0;
-  int64_t switch_us_ = read_clock_us(CLOCK_MONOTONIC);
+  CollectorSelector selector_{clients_.collectors.size()};
   std::optional<int64_t> view_end_us_;
   WarningLimiter view_warnings_;
 

@@ -141,6 +141,12 @@ pb::HuntRequest parse_hunt_request(const ApiRequest& request) {
     throw InputError("the request has {} hunts, and the limit is {}", message.hunts_size(),
                      kMaxHuntCount);
   }
+  size_t range_count = 0;
+  for (const pb::Hunt& hunt : message.hunts()) range_count += count_ranges(hunt.list());
+  if (range_count > kMaxHuntRangeCount) {
+    throw InputError("the lists have {} ranges, and the limit is {}", range_count,
+                     kMaxHuntRangeCount);
+  }
   return message;
 }
 

@@ -27,12 +27,16 @@ pb::PackedRanges pack_ranges(std::vector<AddressRange> ranges) {
   return packed;
 }
 
+size_t count_ranges(const pb::PackedRanges& packed) {
+  return packed.ipv4_size() / 2 + packed.ipv6_size() / 4;
+}
+
 std::vector<AddressRange> unpack_ranges(const pb::PackedRanges& packed) {
   if (packed.ipv4_size() % 2 != 0 || packed.ipv6_size() % 4 != 0) {
     throw InputError("the list ends within a range");
   }
   std::vector<AddressRange> ranges;
-  ranges.reserve(packed.ipv4_size() / 2 + packed.ipv6_size() / 4);
+  ranges.reserve(count_ranges(packed));
   __uint128_t first = 0;
   const auto add_range = [&](uint64_t ip_version, __uint128_t distance, __uint128_t extent) {
     const __uint128_t max_address = ip_version == 4 ? UINT32_MAX : ~__uint128_t{0};

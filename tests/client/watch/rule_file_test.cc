@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include <random>
+
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "tests/support/temporary_directory.h"
@@ -59,6 +61,39 @@ TEST_F(RuleFileTest, AddressBelongsToItsMostSpecificEntry) {
     owners += rules.hunts.at(0).list->find_entry(parse_address_range(address).first).text;
   }
   EXPECT_EQ(owners, "abcd");
+}
+
+TEST(SubtractRangesTest, LeavesEachAddressOnceThatNoRemovedRangeContains) {
+  constexpr uint32_t kAddressCount = 16;  // The highest ones of each IP version.
+  std::mt19937 random(1);
+  const auto make_address = [](uint64_t ip_version, uint32_t index) {
+    const __uint128_t highest = ip_version == 4 ? UINT32_MAX : ~__uint128_t{0};
+    return convert_to_address(ip_version, highest - index);
+  };
+  const auto draw_ranges = [&] {
+    std::vector<AddressRange> ranges(random() % 7);
+    for (AddressRange& range : ranges) {
+      const uint64_t ip_version = random() % 2 == 0 ? 4 : 6;
+      const uint32_t index = random() % kAddressCount;
+      range = {make_address(ip_version, index), make_address(ip_version, random() % (index + 1))};
+    }
+    std::ranges::sort(ranges, {}, &AddressRange::first);
+    return ranges;
+  };
+  for (int round = 0; round < 2000; ++round) {
+    const std::vector<AddressRange> ranges = draw_ranges();
+    const std::vector<AddressRange> removed = draw_ranges();
+    const std::vector<AddressRange> difference = subtract_ranges(ranges, removed);
+    for (uint32_t index = 0; index < 2 * kAddressCount; ++index) {
+      const NumericAddress address = make_address(index % 2 == 0 ? 4 : 6, index / 2);
+      const auto contains_address = [&](const AddressRange& range) {
+        return range.first <= address && address <= range.last;
+      };
+      ASSERT_EQ(std::ranges::count_if(difference, contains_address),
+                std::ranges::any_of(ranges, contains_address) &&
+                    std::ranges::none_of(removed, contains_address));
+    }
+  }
 }
 
 TEST_F(RuleFileTest, ChangeCountsOnceTheFileHasStoppedChanging) {

@@ -80,6 +80,20 @@ TEST_F(ThresholdTrackerTest, AbsenceFromAnIncompleteViewResolvesNothing) {
   EXPECT_EQ(update_at(2000, make_view({})), "");
 }
 
+TEST_F(ThresholdTrackerTest, RoutersThatWereMissingDuringTheAttackDoNotPreventItsResolution) {
+  const std::vector<std::string> missing_routers = {"a", "b", "c"};
+  update_at(0, make_view({make_destination("10.1.0.1", 1000)}, missing_routers));
+  EXPECT_EQ(update_at(1, make_view({}, missing_routers)), "");
+  EXPECT_EQ(update_at(11, make_view({}, missing_routers)), "resolved packets 10.1.0.1/32 ");
+}
+
+TEST_F(ThresholdTrackerTest, RequestHasEachRuleWithItsOwnMinimums) {
+  EXPECT_EQ(Alert::parse(make_top_request(rules_).body), Alert::parse(R"([
+      {"prefixes": ["10.0.0.0/8", "10.1.0.0/16"], "min_packets_per_second": 1000},
+      {"prefixes": ["2001:db8::/32"], "min_packets_per_second": 5000,
+       "min_bits_per_second": 80000}])"));
+}
+
 TEST_F(ThresholdTrackerTest, RestartFiresNothingAgainAndARemovedRuleResolves) {
   update_at(0, attack_);
   tracker_ = ThresholdTracker(tracker_.list_firing_alerts());

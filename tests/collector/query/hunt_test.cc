@@ -179,6 +179,13 @@ TEST_F(HuntTest, GroupsThatFitNoPartitionLeaveTheTotalsAndTheOtherHunts) {
   EXPECT_EQ(answers[1]["hits"].size(), 50);
 }
 
+TEST_F(HuntTest, ListsBeyondTheLimitAreRefused) {
+  start_api(1);
+  add_hunt({"0.0.0.7"});
+  add_hunt().mutable_list()->mutable_ipv4()->Resize(2 * kMaxHuntRangeCount, 0);
+  EXPECT_THROW(fetch_hunts(), InputError);
+}
+
 TEST_F(HuntTest, InvalidHuntHasAnErrorAndStopsNoOther) {
   start_api(2);
   add_hunt().set_filter("dst port");
