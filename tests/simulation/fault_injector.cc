@@ -16,7 +16,9 @@ std::function<void()> increment_until_repair(int& count) {
 
 FaultInjector::FaultInjector(Cluster& cluster, int64_t period_us)
     : cluster_(cluster), scheduler_(cluster.scheduler) {
-  for (int64_t count = scheduler_.draw_integer(0, kMaxFaultCount); count > 0; --count) {
+  // Most faults postpone a fence, so that few seeds with many would reach one.
+  const int64_t max_count = kMaxFaultCount / (cluster.profile == Profile::kSiteOutage ? 3 : 1);
+  for (int64_t count = scheduler_.draw_integer(0, max_count); count > 0; --count) {
     const int64_t start_us = scheduler_.draw_integer(0, period_us - 1);
     const int64_t max_duration_us = period_us >> scheduler_.draw_integer(0, 6);
     const int64_t duration_us =
@@ -68,6 +70,16 @@ void FaultInjector::schedule_site_outage(int64_t period_us) {
       scheduler_.schedule_event(duration_us, start_outage());
     });
   }
+  if (cluster_.storage.shards.get_shard_count() == 1) return;
+  // The second shard loses its quorum at about the time at which the fence is planned.
+  const int64_t epoch_us = cluster_.timing.epoch_us;
+  scheduler_.schedule_event(
+      3 * epoch_us + scheduler_.draw_integer(0, epoch_us / 2), [this, epoch_us] {
+        for (const uint16_t index : {3, 4}) {
+          scheduler_.schedule_event(
+              2 * epoch_us, pause_process(cluster_.network.hosts.at({Role::kCollector, index})));
+        }
+      });
 }
 
 void FaultInjector::schedule_floods(int64_t period_us) {

@@ -10,6 +10,7 @@ namespace {
 
 constexpr uint64_t kSeedCount = 150;
 constexpr uint64_t kLongOutageSeedCount = 40;
+constexpr uint64_t kSiteOutageSeedCount = 80;
 constexpr uint64_t kShardOutageSeedCount = 20;
 constexpr uint64_t kSeveralFeedsSeedCount = 30;
 constexpr uint64_t kFloodSeedCount = 30;
@@ -64,7 +65,8 @@ TEST_F(SimulationTest, KeepsEveryPromiseWhileARouterIsCutOffForLong) {
 
 TEST_F(SimulationTest, KeepsEveryPromiseWhileAFenceMovesSomeRanges) {
   constexpr Profile kProfile = Profile::kSiteOutage;
-  run_seeds(kLongOutageSeedCount, kProfile, {"cut_record", "record_after_close"});
+  run_seeds(kSiteOutageSeedCount, kProfile,
+            {"cut_record", "record_after_close", "withdrawn_version"});
   EXPECT_TRUE(is_detected(InjectedBug::kSilenceAsStop, Property::kFencedRanges, kProfile));
   EXPECT_TRUE(is_detected(InjectedBug::kNarrowCuts, Property::kMovedRecords, kProfile));
   EXPECT_TRUE(is_detected(InjectedBug::kWideCuts, Property::kKeptRecords, kProfile));

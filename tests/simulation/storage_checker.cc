@@ -22,7 +22,10 @@ auto select_objects(Objects& objects, Epoch first, Epoch end) {
 StorageSetup draw_storage_setup(Scheduler& scheduler, const Timing& timing, Profile profile) {
   collector::MaintenanceOptions limits{.scrub_interval_us = 2 * timing.epoch_us};
   StorageSetup setup;
-  if (profile == Profile::kShardOutage) setup.shards = ShardLayout(2);
+  if (profile == Profile::kShardOutage ||
+      (profile == Profile::kSiteOutage && scheduler.draw_boolean(0.3))) {
+    setup.shards = ShardLayout(2);
+  }
   if (profile >= Profile::kStorage) {
     setup.shards = ShardLayout(scheduler.draw_boolean(0.25) ? 2 : 1);
     if (scheduler.draw_boolean(0.3)) {
