@@ -150,7 +150,7 @@ groups:
           runbook: docs/monitoring.md#compactionbacklog
       # increase() would miss what a replica finds at its start, before the first scrape.
       - alert: FlowstitchReplicaCorruption
-        expr: flowstitch_replica_corruptions_total + flowstitch_replica_run_damages_total > 0
+        expr: flowstitch_replica_corruptions_total > 0 or flowstitch_replica_run_damages_total > 0
         for: 0m
         labels:
           severity: warning

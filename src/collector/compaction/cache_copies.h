@@ -7,8 +7,9 @@
 
 namespace flowstitch::collector {
 
-// The reply with the files of the first few epochs in [first, name.last].
-pb::CacheFiles read_cache_files(LocalStore& store, const RunName& name, Epoch first);
+// The reply with the next few megabytes from `begin`.
+pb::CacheFiles read_cache_files(LocalStore& store, const RunName& name,
+                                const pb::CachePosition& begin);
 void write_cache_files(LocalStore& store, const RunName& name, const pb::CacheFiles& reply);
 
 }  // namespace flowstitch::collector

@@ -71,8 +71,8 @@ RunTransfers::RunTransfers(const Timing& timing, std::array<NodeId, 2> peers,
 
 void RunTransfers::request_copy(int64_t now_us, const RunName& name) {
   if (environment_.store.get_runs().contains_run(name)) return;
-  const Transfer copy{
-      .is_copy = true, .missing_pages = {{0, name.page_count}}, .next_cache_epoch = name.first};
+  Transfer copy{.is_copy = true, .missing_pages = {{0, name.page_count}}};
+  copy.cache_position.set_epoch(name.first);
   transfers_.try_emplace(name, copy).first->second.activity_us = now_us;
 }
 
@@ -126,7 +126,7 @@ void RunTransfers::advance_transfers(int64_t now_us) {
       if (!is_copy) continue;
       request_cache_files(now_us, name, transfer);
       if (transfer.missing_pages.empty() && transfer.task_count == 0 &&
-          transfer.next_cache_epoch > name.last) {
+          transfer.cache_position.epoch() > name.last) {
         save_copy(name, transfer);
       }
     }
@@ -182,19 +182,20 @@ size_t RunTransfers::count_requests(size_t peer) const {
 
 // These files can be recomputed, so a copy does not wait long for them.
 void RunTransfers::request_cache_files(int64_t now_us, const RunName& name, Transfer& transfer) {
-  if (!transfer.source_peer || transfer.next_cache_epoch > name.last ||
+  if (!transfer.source_peer || transfer.is_writing_cache ||
+      transfer.cache_position.epoch() > name.last ||
       (transfer.cache_attempt_count > 0 &&
        !has_elapsed(now_us, transfer.cache_request_us, timeout_us_))) {
     return;
   }
   if (++transfer.cache_attempt_count > kMaxCacheAttemptCount) {
-    transfer.next_cache_epoch = name.last + 1;
+    transfer.cache_position.set_epoch(name.last + 1);
     return;
   }
   transfer.cache_request_us = now_us;
   pb::Compaction message;
   message.mutable_cache_request()->set_run_name(format_run_name(name));
-  message.mutable_cache_request()->set_first_epoch(transfer.next_cache_epoch);
+  *message.mutable_cache_request()->mutable_begin() = transfer.cache_position;
   environment_.send_message(peers_[*transfer.source_peer], message);
 }
 
@@ -273,7 +274,7 @@ void RunTransfers::handle_page_reply(int64_t now_us, size_t peer, const pb::RunP
         if (written_pages != expected_pages) transfer.resume_us[peer] = end_us + timeout_us_;
         if (!written_pages.empty()) {
           transfer.activity_us = end_us;
-          transfer.source_peer = peer;
+          transfer.source_peer = transfer.source_peer.value_or(peer);
         }
         advance_transfers(end_us);
       });
@@ -285,8 +286,8 @@ void RunTransfers::handle_cache_request(size_t peer, const pb::CacheFiles& reque
   ++served_task_count_[peer];
   submit_disk_task(
       environment_.transfer_executor,
-      [&store = environment_.store, name, first = request.first_epoch()] {
-        return read_cache_files(store, name, first);
+      [&store = environment_.store, name, begin = request.begin()] {
+        return read_cache_files(store, name, begin);
       },
       [this, peer](int64_t, pb::CacheFiles reply) {
         --served_task_count_[peer];
@@ -300,10 +301,13 @@ void RunTransfers::handle_cache_request(size_t peer, const pb::CacheFiles& reque
 void RunTransfers::handle_cache_reply(const pb::CacheFiles& reply) {
   const RunName name = parse_peer_run_name(reply.run_name());
   const auto entry = transfers_.find(name);
-  if (entry == transfers_.end() || entry->second.next_cache_epoch != reply.first_epoch()) return;
+  if (entry == transfers_.end() ||
+      entry->second.cache_position.SerializeAsString() != reply.begin().SerializeAsString())
+    return;
   Transfer& transfer = entry->second;
-  transfer.next_cache_epoch = reply.end_epoch();
+  transfer.cache_position = reply.end();
   transfer.cache_attempt_count = 0;
+  transfer.is_writing_cache = true;
   ++transfer.task_count;
   submit_disk_task(
       environment_.transfer_executor,
@@ -312,6 +316,8 @@ void RunTransfers::handle_cache_reply(const pb::CacheFiles& reply) {
         return true;
       },
       [this, &transfer](int64_t now_us, bool) {
+        transfer.activity_us = now_us;
+        transfer.is_writing_cache = false;
         --transfer.task_count;
         advance_transfers(now_us);
       });

@@ -38,10 +38,11 @@ class RunTransfers {
     size_t task_count = 0;  // Of those on the executors. A transfer outlives its tasks.
     bool is_saving = false;
 
-    Epoch next_cache_epoch = 0;
+    pb::CachePosition cache_position;  // Beyond the run's last epoch once all files are copied.
     int64_t cache_request_us = 0;
     std::optional<size_t> source_peer;  // Has supplied a page.
     int cache_attempt_count = 0;
+    bool is_writing_cache = false;
   };
 
   void update_repairs();

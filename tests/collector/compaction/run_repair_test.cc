@@ -104,7 +104,13 @@ TEST_F(RunRepairTest, AnEmptyReplicaCopiesRunsAndCacheFilesNewestFirst) {
   save_period(kNextStart);
   ASSERT_TRUE(compact_period() && compact_period(kNextStart));
   const std::string cache_path = get_epoch_directory(kPeriodStart + 1) + "/cache/summary";
-  for (const uint16_t index : {1, 2}) disks[index].write_at(cache_path, 0, "derived");
+  std::string large_content;  // Takes three replies.
+  while (large_content.size() < size_t{14} << 20)
+    large_content += std::to_string(large_content.size());
+  for (const uint16_t index : {1, 2}) {
+    disks[index].write_at(cache_path, 0, large_content);
+    disks[index].write_at(cache_path + "2", 0, "derived");
+  }
   std::vector<std::string> requested_runs;
   should_deliver = [&](const Message& message) {
     if (message.channel != Channel::kCompaction) return true;
@@ -118,7 +124,8 @@ TEST_F(RunRepairTest, AnEmptyReplicaCopiesRunsAndCacheFilesNewestFirst) {
   EXPECT_EQ(requested_runs.at(0), format_run_name(list_runs(1).back()));
   EXPECT_EQ(get_metric(0, "replica_copied_run_bytes_total"), get_metric(1, "replica_run_bytes"));
   EXPECT_EQ(count_batches(0), 0);
-  EXPECT_EQ(disks[0].map_file(cache_path).view(), "derived");
+  EXPECT_TRUE(disks[0].map_file(cache_path).view() == large_content);
+  EXPECT_EQ(disks[0].map_file(cache_path + "2").view(), "derived");
 }
 
 TEST_F(RunRepairTest, ALongRefillRefusesReadsWithoutDelay) {
