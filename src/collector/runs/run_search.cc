@@ -69,9 +69,9 @@ std::vector<uint32_t> find_address_blocks(StripeReader& stripe, const StripeEntr
   return indexes;
 }
 
-std::vector<uint32_t> find_port_blocks(StripeReader& stripe, std::span<const uint16_t> ports,
-                                       BlockDecoder& decoder) {
-  std::vector<uint32_t> indexes;
+// Those among `indexes` that may have one of `ports`.
+std::vector<uint32_t> select_port_blocks(StripeReader& stripe, std::vector<uint32_t> indexes,
+                                         std::span<const uint16_t> ports, BlockDecoder& decoder) {
   const auto has_server_port = [&](uint32_t index) {
     decoder.open_block(stripe, index, {});
     const BlockColumns& columns = decoder.decode_groups(ColumnGroup::kServerPorts);
@@ -79,10 +79,10 @@ std::vector<uint32_t> find_port_blocks(StripeReader& stripe, std::span<const uin
     return std::ranges::any_of(
         ports, [&](uint16_t port) { return std::ranges::binary_search(server_ports, port); });
   };
-  for (uint32_t index = 0; index < stripe.get_blocks().size() && !ports.empty(); ++index) {
-    if (stripe.get_blocks()[index].min_client_port <= ports.back() || has_server_port(index))
-      indexes.push_back(index);
-  }
+  std::erase_if(indexes, [&](uint32_t index) {
+    return ports.empty() ||
+           (ports.back() < stripe.get_blocks()[index].min_client_port && !has_server_port(index));
+  });
   return indexes;
 }
 
@@ -116,12 +116,9 @@ class RunSearch::TaskRunner {
 
   void read_stripes(const ChunkHandler& handle_chunk, bool splits_epochs) {
     for (const StripeEntry& entry : task_.stripes) {
-      if (bounds_.ports && !task_.is_by_address) {
-        prefetch_server_ports(run_, entry);
-      } else {
-        prefetch_payload(run_.get_file(), entry.offset,
-                         task_.is_by_address ? entry.address_end : entry.directory_size);
-      }
+      prefetch_payload(run_.get_file(), entry.offset,
+                       task_.is_by_address ? entry.address_end : entry.directory_size);
+      if (bounds_.ports) prefetch_server_ports(run_, entry);
     }
     const GroupMask groups = predict_groups();
     std::deque<std::pair<StripeReader, std::vector<uint32_t>>> stripes;
@@ -160,10 +157,11 @@ class RunSearch::TaskRunner {
   }
 
   std::vector<uint32_t> select_blocks(StripeReader& stripe, const StripeEntry& entry) {
-    if (task_.is_by_address)
-      return find_address_blocks(stripe, entry, *bounds_.addresses, *decoder_);
-    if (bounds_.ports) return find_port_blocks(stripe, *bounds_.ports, *decoder_);
-    return stripe.list_blocks();
+    std::vector<uint32_t> blocks =
+        task_.is_by_address ? find_address_blocks(stripe, entry, *bounds_.addresses, *decoder_)
+                            : stripe.list_blocks();
+    return bounds_.ports ? select_port_blocks(stripe, std::move(blocks), *bounds_.ports, *decoder_)
+                         : blocks;
   }
 
   void select_rows() {
@@ -241,7 +239,8 @@ RunOrder RunSearch::choose_scan_order(const Run& run) const {
     size_t block_count = 0;
     for (const StripeEntry& entry : samples) {
       StripeReader stripe(run.get_file(), order, entry);
-      block_count += find_port_blocks(stripe, *bounds_.ports, *decoder).size();
+      block_count +=
+          select_port_blocks(stripe, stripe.list_blocks(), *bounds_.ports, *decoder).size();
     }
     return block_count;
   };

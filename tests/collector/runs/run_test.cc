@@ -218,6 +218,25 @@ TEST_F(RunTest, SearchesFindEveryMatchingRowOnce) {
   }
 }
 
+TEST_F(RunTest, SearchForAddressesAndAPortSkipsTheBlocksWithoutThePort) {
+  std::vector<FlowRecord> records;
+  for (uint64_t host = 0; host < 20'000; ++host) {
+    const NumericKey key{{4, host << 32},
+                         {4, (host + 20'000) << 32},
+                         40'000,
+                         host == 7 ? uint16_t{23} : uint16_t{443},
+                         6};
+    records.push_back(draw_record(key.get_flow_key(), kFirst));
+  }
+  save_batches(store_, {.epoch = kFirst}, records);
+  const RunInput input = write_epoch(kFirst);
+  const std::vector<FlowRow> rows =
+      search_rows(*input.run, input.epochs,
+                  {.addresses = {{{{4, 0}, {4, uint64_t{15'000} << 32}}}}, .ports = {{23}}});
+  EXPECT_EQ(std::ranges::count(rows, 23, [](const FlowRow& row) { return row.key.dst_port; }), 1);
+  EXPECT_LE(rows.size(), kRunBlockRowCount);
+}
+
 TEST_F(RunTest, BytesDoNotDependOnThreadsMemoryOrIntermediateRuns) {
   const RunPointer run = write_three_epochs(20'000);
   const std::string expected = bytes_;
