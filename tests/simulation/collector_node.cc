@@ -53,7 +53,7 @@ class ObservedDisk final : public ForwardingDisk {
     host_.disk.sync_file(path);
     const SharedBytes file = map_file(path);
     if (is_saved_run(path)) cluster_.run_checker.observe_run(host_.id.index, file);
-    if (path.starts_with(collector::kRunDirectory)) return;
+    if (!path.ends_with(".objects")) return;
     const SharedBytes tail = file.substr(std::exchange(observed_sizes_[path], file.size()));
     for (const auto& [info, offset] : scan_object_file(tail.view()).objects) {
       const SharedBytes content = tail.substr(offset, info.size);
