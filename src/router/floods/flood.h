@@ -13,6 +13,7 @@ struct Flood {
   FloodPrefix prefix;
   float usual_flow_count = 0;
   uint32_t usual_record_count = 0;
+  uint32_t packet_length = 0;  // That of most flood packets, or 0 if they have no common one.
 };
 
 // The length of the shortest flood prefix. The addresses of one such prefix are a group.

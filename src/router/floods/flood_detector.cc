@@ -229,7 +229,7 @@ bool FloodDetector::has_flood_traffic(const TrackedPrefix& tracked, double thres
   const double usual_share = kUsualSizeTolerance * usual_count / (usual_counts_.flow_count + 1);
   const double min_count = std::max(kMinJudgedFlowCount, kMinJudgedBudgetShare * record_budget_);
   const CommonLength& first_packets = tracked.first_packets;
-  const bool has_one_length = 2 * first_packets.lead >= first_packets.packet_count;
+  const bool has_one_length = first_packets.has_three_quarters();
   const bool has_tiny_flows =
       has_one_length && first_packets.length <= kMaxFloodBytesPerFlow &&
       byte_count <= kMaxFloodBytesPerFlow * flow_count + usual_share * usual_counts_.byte_count;
@@ -267,7 +267,10 @@ void FloodDetector::judge_suspects(const FlowHandler& handle_flood_flow) {
     if (!is_flood && duration < kMinPacketTestDuration) continue;
     matcher_.remove_prefixes(rest & -rest);
     if (!is_flood || floods_.size() == kMaxFloodCount) continue;
-    list_flood(suspect.flood, flow_count / std::max(duration, 1 / epoch_us_));
+    Flood flood = suspect.flood;
+    if (suspect.first_packets.has_three_quarters())
+      flood.packet_length = suspect.first_packets.length;
+    list_flood(flood, flow_count / std::max(duration, 1 / epoch_us_));
     groups_.clear();
     for (SampledFlow& flow : recent_flows_) {
       if (!suspect.flood.prefix.matches_flow(flow.key)) continue;

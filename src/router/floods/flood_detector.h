@@ -99,6 +99,7 @@ class FloodDetector {
       lead += other == length ? 1 : -1;
       ++packet_count;
     }
+    bool has_three_quarters() const { return 2 * lead >= packet_count; }
   };
 
   struct TrackedPrefix {

@@ -22,7 +22,8 @@ std::optional<Flood> read_flood(std::istream& file) {
   std::string text;
   int length = 0;
   Flood flood;
-  file >> side >> text >> length >> flood.usual_flow_count >> flood.usual_record_count;
+  file >> side >> text >> length >> flood.usual_flow_count >> flood.usual_record_count >>
+      flood.packet_length;
   const std::optional<ParsedIpAddress> address = parse_ip_address(text);
   if (!file || !address || length < get_min_prefix_length(address->ip_version) ||
       length > (address->ip_version == 4 ? 32 : 128)) {
@@ -59,10 +60,10 @@ StopRecord StopRecordFile::load_record() const {
 void StopRecordFile::save_record(const StopRecord& record) {
   std::string content =
       fmt::format("{} {} {}\n", kFormatVersion, record.epoch, record.record_count);
-  for (const auto& [prefix, flow_count, record_count] : record.floods) {
-    content += fmt::format("{} {} {} {} {}\n", prefix.is_source ? "src" : "dst",
+  for (const auto& [prefix, flow_count, record_count, packet_length] : record.floods) {
+    content += fmt::format("{} {} {} {} {} {}\n", prefix.is_source ? "src" : "dst",
                            format_ip_address(prefix.address, prefix.ip_version), prefix.length,
-                           flow_count, record_count);
+                           flow_count, record_count, packet_length);
   }
   try {
     write_file(path_, content);

@@ -12,9 +12,7 @@ constexpr uint32_t kMinFloodSlotDivisor = 1024;
 // Each eviction scans the table, so it frees this part of the table where it can.
 constexpr uint32_t kEvictionDivisor = 256;
 
-// Flood packets are mostly tiny, so a few data packets mark a real flow.
-constexpr LargeFlowReserve::Sampling kFloodSampling = {.min_interval = 1024,
-                                                       .max_discounted_length = 128};
+constexpr uint64_t kMinFloodSamplingInterval = 1024;
 constexpr uint64_t kMinLargeFloodFlowBytes = 256;
 
 }  // namespace
@@ -22,7 +20,7 @@ constexpr uint64_t kMinLargeFloodFlowBytes = 256;
 FloodShedder::FloodShedder(uint32_t record_budget, double large_flow_share)
     : record_budget_(record_budget),
       slots_(record_budget),
-      reserve_(record_budget, large_flow_share, kFloodSampling) {}
+      reserve_(record_budget, large_flow_share, kMinFloodSamplingInterval) {}
 
 void FloodShedder::start_epoch(FlowTable& table, uint64_t table_threshold, const Evictor& evict) {
   if (has_floods()) std::ranges::fill(slots_, SlotState{});
@@ -87,9 +85,16 @@ void FloodShedder::add_large_record(const FlowTable& table, SlotIndex slot,
 
 void FloodShedder::shed_record(FlowTable& table, SlotIndex slot, const FloodStatus& flood,
                                const Evictor& evict) {
-  if (!reserve_.accepts_record(table, slot)) return evict(slot);
+  // A record with a packet of another length is treated as if that packet had been sampled.
+  const uint32_t length = flood.flood.packet_length;
+  const Counters total = table.sum_parts(slot);
+  const bool is_distinct =
+      reserve_.is_enabled() && length != 0 && total.bytes != total.packets * length;
+  if (!is_distinct && (total.bytes == length || !reserve_.accepts_record(table, slot)))
+    return evict(slot);
+  const uint64_t missed_bytes = is_distinct ? reserve_.get_sampling_interval() : 0;
   if (reserve_.is_full()) evict(reserve_.remove_smallest_record(table));
-  add_large_record(table, slot, flood, 0);
+  add_large_record(table, slot, flood, missed_bytes);
 }
 
 // Large flows may take three quarters of the usual shares, since a flood's sample has few real

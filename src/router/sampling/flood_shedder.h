@@ -37,6 +37,14 @@ class FloodShedder {
     return matches == 0 ? nullptr : &floods_[std::countr_zero(matches)];
   }
 
+  // The bytes for which a refused packet counts when the reserve samples. One that is unlike the
+  // flood's packets, which are mostly tiny, probably belongs to a real flow.
+  static uint32_t weigh_packet(const Flood& flood, uint32_t ip_length) {
+    constexpr uint32_t kMaxTinyLength = 128;
+    if (flood.packet_length == 0)
+      return ip_length <= kMaxTinyLength ? ip_length / 32 + 1 : ip_length;
+    return ip_length == flood.packet_length ? ip_length / 64 + 1 : ip_length * 32;
+  }
   LargeFlowReserve& get_reserve() { return reserve_; }
   const LargeFlowReserve& get_reserve() const { return reserve_; }
   bool is_in_reserve(SlotIndex slot) const { return has_floods() && slots_[slot].is_in_reserve; }

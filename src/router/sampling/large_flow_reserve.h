@@ -12,16 +12,11 @@ namespace flowstitch::router {
 // Chooses the records that stay in a full table for their size, although their priority is shed.
 class LargeFlowReserve {
  public:
-  // How refused packets are chosen for a record.
-  struct Sampling {
-    uint64_t min_interval;  // In bytes. It bounds the records that are replaced per packet.
-    uint32_t max_discounted_length;  // A packet up to this length counts as 1/32 of it.
-  };
-
-  // The reserve takes at most `share` of a full table.
-  LargeFlowReserve(uint32_t record_budget, double share, Sampling sampling = {8192, 0})
+  // The reserve takes at most `share` of a full table. `min_sampling_interval`, in bytes, bounds
+  // the records that refused packets replace.
+  LargeFlowReserve(uint32_t record_budget, double share, uint64_t min_sampling_interval = 8192)
       : share_(share),
-        sampling_(sampling),
+        min_sampling_interval_(min_sampling_interval),
         hash_counts_(std::bit_ceil(record_budget)),
         has_count_(hash_counts_.size()) {
     entries_.reserve(static_cast<size_t>(share * record_budget));
@@ -46,7 +41,7 @@ class LargeFlowReserve {
 
   // In bytes.
   uint64_t get_sampling_interval() const {
-    return std::max(get_min_bytes(), sampling_.min_interval);
+    return std::max(get_min_bytes(), min_sampling_interval_);
   }
   // Returns true once for each sampling interval of refused bytes. The flow of that packet is then
   // likely to be large, even though it has no record yet.
@@ -58,7 +53,6 @@ class LargeFlowReserve {
   // Does the same if that would return false. Otherwise it does nothing, and returns false.
   bool try_skip_bytes(uint32_t byte_count) {
     if (!is_enabled()) return true;
-    if (byte_count <= sampling_.max_discounted_length) byte_count = byte_count / 32 + 1;
     if (unsampled_bytes_ + byte_count > get_sampling_interval()) return false;
     unsampled_bytes_ += byte_count;
     return true;
@@ -95,7 +89,7 @@ class LargeFlowReserve {
   void add_to_hash_count(FlowHash hash, int difference);
 
   double share_;
-  Sampling sampling_;
+  uint64_t min_sampling_interval_;
   ZeroedArray<uint8_t> hash_counts_;  // Of the entries. A count that reaches 255 stays there.
   std::vector<bool> has_count_;       // The same indexes, in less of the cache.
   size_t capacity_ = 0;

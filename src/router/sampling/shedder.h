@@ -38,7 +38,7 @@ class Shedder {
   // nothing, if the packet must go to offer_packet instead.
   bool try_refuse_packet(const ParsedPacket& packet, FlowHash hash) {
     FloodStatus* flood = floods_.find_flood(packet.key);
-    if (!get_reserve(flood).try_skip_bytes(packet.ip_length)) return false;
+    if (!get_reserve(flood).try_skip_bytes(weigh_packet(packet, flood))) return false;
     count_refusal(flood, hash, 1, packet.ip_length);
     return true;
   }
@@ -66,7 +66,8 @@ class Shedder {
   uint64_t measure_large_flow_bytes(const FlowTable& table);
   // Call once for a packet that would be refused. True if its flow is likely to be large.
   bool sample_large_flow(const ParsedPacket& packet) {
-    return get_reserve(floods_.find_flood(packet.key)).sample_refused_bytes(packet.ip_length);
+    const FloodStatus* flood = floods_.find_flood(packet.key);
+    return get_reserve(flood).sample_refused_bytes(weigh_packet(packet, flood));
   }
 
   [[gnu::always_inline]] void prefetch_refusal(FlowHash hash) const {
@@ -90,6 +91,10 @@ class Shedder {
   bool is_shed(FlowHash hash, const FloodStatus* flood = nullptr) const {
     return hash.priority >=
            (flood == nullptr ? threshold_ : std::min(threshold_, flood->priority_threshold));
+  }
+  static uint32_t weigh_packet(const ParsedPacket& packet, const FloodStatus* flood) {
+    return flood == nullptr ? packet.ip_length
+                            : FloodShedder::weigh_packet(flood->flood, packet.ip_length);
   }
   LargeFlowReserve& get_reserve(const FloodStatus* flood) {
     return flood == nullptr ? reserve_ : floods_.get_reserve();

@@ -247,6 +247,20 @@ TEST(FloodTest, AFloodedOrSpoofedPrefixKeepsItsUsualShareAndMoreRealFlowsThanWit
   }
 }
 
+TEST(FloodTest, SmallRealFlowsOfAnotherLengthAreRecordedMoreOftenThanWithoutIsolation) {
+  for (const double budgets : {1.5, 30.0}) {
+    TrafficSource real_flows{0.1 * kFloodTestBudget, kVictimSubnet};
+    real_flows.ip_length = 80;
+    FloodedRouter router({make_usual_source(1), real_flows, make_flood(kVictimSubnet, budgets, 2)});
+    FloodedRouter reference(
+        {make_usual_source(1), real_flows, {budgets * kFloodTestBudget, {}, false, 2}});
+    router.run_epochs(3);
+    reference.run_epochs(3);
+    ASSERT_EQ(router.list_prefixes(), std::vector{kVictimSubnet});
+    EXPECT_GT(router.compute_recorded_share(1), reference.compute_recorded_share(1)) << budgets;
+  }
+}
+
 TEST(FloodTest, ContextsLeaveOutAFloodEvenIfTheyOwnNothing) {
   FloodedRouter router({make_usual_source(2), make_flood(kVictimSubnet, 40)}, false);
   router.run_epochs(3);
