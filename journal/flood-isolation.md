@@ -14,7 +14,7 @@ of the flows outside the flood's prefix were missing in the flood's first and se
 | All ingresses to an IPv6 /64 | 30, 70 | 47, 70 | 20, 64 | up to 0.07, later 0.00 | 72.3, 73.0 |
 
 The second epoch is worse for a distributed flood because the controller has reacted. Not spreading the flood costs 0.2 to 0.9 points of all flows here, and 1 to 2 on a mesh with short budgets.
-A new seed with budgets of 50,000 gave 0.00 in all cells after the detector's last change, and so did 10 million flows per second on 10 routers.
+A new seed with budgets of 50,000 gave 0.00 in all cells after the detector's last change, and so did 10 million flows per second on 10 routers, and a flood of 38 epochs on 12.
 
 On the mesh (8% missing without a flood), two runs without a flood differ by up to 2.5 points in an epoch, and by up to 7 at single ingresses, because their plans differ. It cannot show half a point.
 At a rate of 4 budgets per epoch, as 10,000 flows per second are for Suvara, the means over several epochs were:

@@ -98,7 +98,7 @@ TEST_F(FloodRestartTest, LoadReportCountsNoEvictedFloodFlowAsOptional) {
   run_traffic(1000, 3900);
   const auto report =
       std::ranges::find_if(reports_.rbegin(), reports_.rend(), &pb::RouterReport::has_load);
-  EXPECT_NEAR(report->load().record_count(), 175 + 507 / 2, 40);
+  EXPECT_NEAR(report->load().record_count(), 175 + 507 / 2.0, 40);
 }
 
 TEST_F(FloodRestartTest, ResumedEpochKeepsTheFloodAndItsShare) {
