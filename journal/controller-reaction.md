@@ -79,6 +79,9 @@ Not built:
 We expected most from visiting only the destinations whose routes changed. But an access link changes the contexts toward every destination, and all passes over destinations together are under a third of the first row.
 The rest is a flat profile of passes over 230,000 contexts.
 
+**The cluster did not show this gain.** On 36 hosts with every table full, a version was sent after 0.82 s in the median and 2.8 s at worst, against 0.71 s and 2.7 s before. Planning a link event took 0.36 s instead of 0.28 s.
+Each is one run, the later one also has standby entries, and its versions had 560 kB instead of 370 kB. The cause was not separated.
+
 Three changes have no figure of their own:
 
 - **The background solver pauses** while a link event is planned. In the cluster runs, the slowest events fell within its solves, although it has a low priority.
