@@ -1,0 +1,100 @@
+# Standby ranges and retroactive grants
+
+## Problem
+
+Most slots are empty, yet a range that moves in mid-epoch gives its former owner relief only for the future, costs the new owner the flows in progress, and adds nothing to a path's bound.
+A prototype predicted that holding nearby hashes in empty slots would cut the loss in surges several times.
+
+## Design
+
+- **One more state in the ledger.** `held_ranges_` is what the table has had without interruption. Standby is that minus the claims. A grant is their intersection with a version, and the load report
+  is the same set in 256 slices. Entries have version 0, bypass the shedder, and are all gone before any record is evicted. The close and the recovery free them before the audit list is written.
+- **The version says how far back it grants** (`grant_from_us`). That one field also turns standby on, so routers are inert under an older controller. It is the cutover for boundaries and fences.
+- **The forecast commits nothing.** A table can erase what it loses, so its load is the whole epoch's flows in its planned ranges. A slice that its owner has not held lacks the past, and raises no path's bound.
+  While a router of 0.6.0 reports, the former forecast applies, and grants still work.
+- **A grant is not limited to the time since the last link event.** On an earlier route, the version can therefore have two owners, or cover the share of a router that has since become silent. Promise 1 is
+  about planned routes, and merge flags those records. A limit would end every grant at the last link event, which is 4 to 12 s ago. Excluding only the conflicting ranges needs the context graph of each earlier routing state, and was not built.
+
+## Method
+
+`bench/controller/control` now runs the production `Recorder` instead of a copy of its rules. Figures are one run each, on a machine with a load of 20 to 300, and exclude first epochs. Two runs of one
+variant on the tight set differ by up to 0.4 points and 0.03 of the worst path.
+
+| Set | Scenarios of four 60 s epochs and 150,000 flows |
+|---|---|
+| Hot | Eight hierarchies of 80 or 100 routers that missed flows without standby. Six have threefold surges at their four largest routers. |
+| Tight | Mesh, rings, dense and hierarchy of 80 routers with short budgets and surges up to tenfold: seven at first, later four of them |
+
+Commit a82165bb has the switches of the first two tables, and "Try anchors, surge weights and path costs for standby" those of the third.
+
+## What each part gains
+
+| Variant | Hot: mean % missing | Tight (seven): mean % missing | Regret: median, worst | Worst path below offline | Extra records |
+|---|--:|--:|--:|--:|--:|
+| No standby | 0.26 | 12.2 | −1.0, 2.8 | 0.24 | 11% |
+| Grants and erasing, with the former forecast | | 11.2 | −1.8, 1.7 | 0.15 | 17% |
+| With the new forecast | 0.17 | 9.7 | −2.2, 1.3 | 0.21 | 14% |
+| The same, erasing likely duplicates before whole ranges | 0.15 | 9.6 | −2.3, 1.4 | 0.32 | 11% |
+
+**Erasing whole ranges without standby made things worse:** on eight other hierarchies, 0.107% were missing against 0.033%. The prototype had predicted half the loss, but its planner knew of the erasing
+and ours did not. Routers therefore erase whole ranges only under a version that grants the whole epoch.
+
+| Variant of the third row | Hot | Decision |
+|---|--:|---|
+| Lost ranges go from the top of the hash space, not from the farthest hash | 0.22 | Farthest: the new owner holds those longest |
+| Whole ranges go before optional records | 0.15 | Chosen at first. With the cost of 0.5 it gave 0.12, and on small networks it doubled the first epoch's loss. Reverted. |
+| An unheld past flow costs 1 or 0.5 instead of 0.8 | 0.15, 0.11 | 0.5. With the previous row, 0.3 gave 0.16. |
+| The next epoch has weight 0.02; the forecast error is 0.05 | 0.21; 0.23 | Unchanged |
+| A full owner gives up the ends of its own ranges, which neighbors hold, instead of shedding | 0.14; later 0.12 against 0.12 | Removed. Tables almost never shed any more. |
+
+| Later variants | Hot | Tight (four): missing, worst path | Decision |
+|---|--:|--:|---|
+| Base | 0.12 | 9.7 and 10.1, 0.40 | |
+| An unheld slice raises no path's bound | 0.12 | 8.7, 0.36 | Chosen |
+| The same with weight 0.6 on the worst path; with weight 2 and dearer moves | | 8.8, 0.41; 9.9, 0.44 | Within noise, or a trade |
+| Dearer moves alone | | 11.8, 0.50 | No |
+| An empty ingress or egress context is near its end of the hash space | 0.11 | | Chosen |
+| An empty transit context is near its siblings' bounds | 0.22 | | No: those are heavy and rarely gain ranges |
+| With that, surging contexts lose standby first | 0.37 | | No |
+
+## Real processes
+
+400 routers, `--realistic`, five 30 s epochs, delivery in 0.5 to 4 s, and flows and budgets at 5% to 10% of Suvara's. Each pair ran at once on a shared machine, and broke no promise. Cells are `--no-standby`, then standby, without the first epoch.
+
+| Network | Worst epoch, % missing | Bytes missing, % | Median worst path | Median extra records | Replay lag |
+|---|--:|--:|--:|--:|--:|
+| Hierarchy with threefold surges at its largest routers | 0, 0 | 0.01, 0.01 | 1, 1 | 2%, 2% | 0.3 s |
+| suvara-realistic.toml with 90% of its budget | 0.94, 0.75 | 0.14, 0.16 | 0.85, 0.99 | 3%, 4% | 4.6 s |
+| The same with a new seed and the final code | 0.73, 0.56 | 0.14, 0.11 | 0.95, 0.98 | 3%, 3% | 1.4 s |
+| Rings, surges up to fourfold, with a new seed and the final code | 6.5, 3.9 | 3.2, 2.2 | 0.19, 0.29 | 27%, 15% | 0.7 s |
+| Mesh, surges up to fivefold | 3.0, 2.1 | 1.9, 1.0 | 0.61, 0.61 | 3%, 9% | 1.1 s |
+| Dense, surges up to tenfold | 16.4, 16.3 | 11.9, 10.0 | 0.19, 0.24 | 1%, 2% | 31 s: too slow to judge |
+
+The other rows ran before the third table's choices, and with whole ranges erased before optional records. The offline plan of the rings misses 7.9% to 8.5% and has a worst path of 0.64, so the regret is
+−4 to −6 points, and the worst path is 0.35 below that plan's. The target for it is 0.15.
+
+At the design target, where every table is full, one run before the third table's choices missed as many flows as one without standby, but 9.9% of the bytes instead of 8.3%, most of that in two epochs. Its worst paths were 0.14 to 0.2 lower in four of
+six epochs. The likely cause is that full tables erase ranges which no new owner has held, while that planner still credited them to paths. That was not checked.
+
+A flood's flows take standby slots like any others, so a flood from all ingresses displaces standby everywhere. One run on a tight mesh lost 0.8 points to that.
+
+**The target of 0.1% is missed where one site surges.** Its tables fill about 9 s after the surge begins, and give up their last standby entries just as the version arrives. Those are the inbound ranges that the site gains.
+The former owners then erase ranges whose past nobody holds. A former owner cannot tell those from the ones that are safe to erase. The next step is a version that tells it.
+
+## The packet path
+
+Three runs on 32 idle cores. `bench/router/standby/run` gives millions of packets per CPU second, without and with standby:
+
+| Flows per epoch, for 150,000 slots | 4% owned | 20% owned |
+|--:|--:|--:|
+| 140,000 | 31, 19 | 29, 19 |
+| 745,000 | 34, 19 | 24, 18 |
+| 3,000,000 | 34, 19 | 19, 15 |
+
+`bench/router/live_rate/run quarter-owned` forwarded 4.7 to 5.0 million packets per second, against 4.3 to 5.1 with 0.6.0. No run had a capture gap, although one read one packet fewer than the 22 million sent. The router took 95 to 117 ns per packet
+instead of 58 to 67, which includes the flood detector and the live counters, and its fullest ring reached 26% to 39% instead of 21% to 25%. Starting an epoch with a multiple of the last one's reach would save insertions, and was not tried.
+
+## Missing bytes
+
+Unassigned ranges do lose large flows. Without standby, the dense network's first epoch, under a level plan that only overflows, missed 15.9% of the flows and 3.5% of the bytes. Under pattern plans it missed 15% to 16% and 8% to 17%. The mesh gave 1.9% and 0.5%, and
+then 2.3% to 3.0% and 1.9% to 2.6%. Standby lowered the mesh's missing bytes from 1.9% to 1.0%. The fix would be an owner for each gap that admits only large flows, as evicted ranges do. It was not built.
