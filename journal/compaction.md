@@ -50,6 +50,7 @@ These bugs passed all of that:
   for good. The benchmark found it by reusing an id. The size in the run's list is compared now.
 - **A page of another run passes its checksum,** which depends only on its index. A copy could have mixed two runs, and a swapped file was never
   repaired. Scans now also compute the checksum of the content. A query does not, so it finds such a page only if decoding fails.
+- A refill omitted cache files above 16 MB, and then computed the hour's rollups again: 17 CPU s instead of 2.
 - After saving a run, the compactor revisited the next period even if that was not due.
 - The size limit reserved room for two of the largest recent epochs, and took an hour's run in a cache directory for one.
 - A first version sped up an explicit `--scrub-bytes-per-second`, which the benchmarks use to silence the scrub.
@@ -62,20 +63,39 @@ Flows, records, groups, ingress shares and the matrix stayed equal from 0.6.0 th
 `bench/collector/compaction/run`, with replica 0 on 8 cores of a host whose load was 50 to 500, so only CPU seconds are given. One hour has
 12 million flows, a sixtieth of Suvara's.
 
-MEASUREMENTS
+| Step | Batches and runs | Runs alone |
+|---|--:|--:|
+| Bytes per flow (batches alone: 20.7) | 49.6 | 29.0 |
+| Merges, rollups, runs and verification, in four runs | 51 to 59 | |
+| Deleting the batches | | 0.3 to 0.4 |
+| A hunt | 0.03 | 0.03 |
+| The same, with the repair of a damaged page | | 0.04 |
+| All flows of one epoch | 1.7 | 1.7 |
+| A backdated customer's bill for the hour | 2.5 | 2.6 |
+| A refill of 348 MB, which took 1.3 to 3.5 s | | 2.0 |
+| A router's late upload of 150,000 records, with all that follows; the first hunt took 0.7 to 1.2 s | | 2.0 to 3.5 |
+
+All background work takes 4.2 to 4.9 µs per flow, and at most 2.9 cores in any second. Half of 8 cores therefore suffice for about 35 million flows per
+epoch and shard, if the pause takes its whole quarter. The next target has 75 million, so **it does not keep up there**.
+
+With `--epochs 4320 --routers 12 --records 300`, 72 small hours took 142 CPU s to compact, and 48 s to refill.
+
+Three replicas of ten hours were killed 16 times during their compaction, three times with a wipe, beside two clients that repeated hunts. All 443 answers
+were right, and none failed. Seeds 4000 to 4399 of the simulation, and as many from 5000, 6000 and 7000, pass.
 
 **Billing** first restored the batches, at 14 to 18 CPU s against 1.5 s. A scan per epoch would be worse, because every block has rows of all 60 epochs.
 One scan now adds up all of them.
 
 **The close.** On 36 hosts, runs and rollups were written during the close although they have a low priority, and page faults were the top symbol.
-They now wait at their cancellation points from an epoch's first object until its complete report, for at most a quarter of an epoch.
+They now wait at their cancellation points from an epoch's first object until its complete report, for at most a quarter of an epoch. With a backlog and an upload without manifests, the process used
+at most 0.1 cores in those 15 s, and about one before and after. The report's delay itself was not measured.
 
 **Clients** waited 4 s for each request that a refilling replica could not answer. A health request before each query would cost a round trip, so
 the replica refuses at once when its refill has outlasted one such wait.
 
 ## What stands in the way
 
-- A late record restores three epochs, which scans the hour: about 2 minutes of CPU time at Suvara's size, by extrapolation. Looking up only the
+- A late record restores three epochs, which scans the hour: 2 to 3 minutes of CPU time at Suvara's size, by extrapolation. Looking up only the
   late keys would avoid the scan, but the two epochs' runs and rollups are written whole.
 - Reading all flows of one epoch decodes the whole hour. An export of consecutive epochs could share one scan, as billing does.
 - A refill takes one epoch per tick of 20 ms, or about 4 minutes for 15 days, however small they are.
