@@ -8,8 +8,8 @@
 namespace flowstitch::collector {
 namespace {
 
-// With more result rows at once, the bound of an average bucket approaches the last of them.
-constexpr uint64_t kMaxBoundedRowCount = 600;
+// With more, the bound of an average bucket approaches the first groups of an interval.
+constexpr uint64_t kMaxBoundedIntervalCount = 20;
 constexpr uint64_t kSeriesSplitFactor = 8;
 
 class SeriesBuilder {
@@ -50,8 +50,9 @@ class SeriesBuilder {
   // A scan of one interval of a saved run costs as much as one of its whole hour.
   uint64_t choose_bounded_count(Epoch first) const {
     if (scanner_.get_store().list_saved_runs(first, first).empty()) return 1;
-    return std::max<uint64_t>(std::min(kEpochsPerHour / step_, kMaxBoundedRowCount / query_.limit),
-                              1);
+    const uint64_t max_count =
+        std::min(kMaxBoundedIntervalCount, Aggregator::kMaxBoundedGroupCount / query_.limit);
+    return std::clamp<uint64_t>(kEpochsPerHour / step_, 1, max_count);
   }
 
   ClusterScanner narrow_scanner(const EpochRange& range, bool has_interval_key = true) const {
