@@ -6,6 +6,7 @@ namespace flowstitch::simulation {
 namespace {
 
 constexpr int64_t kMaxFaultCount = 24;
+constexpr int64_t kMaxClockStepUs = 20 * 86'400 * kSecondUs;  // Exceeds the default retention.
 
 std::function<void()> increment_until_repair(int& count) {
   ++count;
@@ -398,7 +399,7 @@ FaultInjector::Repair FaultInjector::offset_clock(Host& host) {
 
 FaultInjector::ClockStep FaultInjector::draw_clock_step() {
   const std::array sizes_us{700 * kMillisecondUs, 3 * cluster_.timing.epoch_us, 7200 * kSecondUs,
-                            20 * 86'400 * kSecondUs};
+                            kMaxClockStepUs};
   const int sign = scheduler_.draw_boolean(0.6) ? 1 : -1;
   return {sign * sizes_us[scheduler_.draw_index(sizes_us.size())],
           std::array{0.2, 0.6, 1.0}[scheduler_.draw_index(3)], scheduler_.draw_boolean(0.3)};
@@ -406,8 +407,9 @@ FaultInjector::ClockStep FaultInjector::draw_clock_step() {
 
 // Random faults seldom leave a wrong time on most hosts, or an unnoticed error on one, for long.
 void FaultInjector::schedule_lasting_step(int64_t period_us) {
-  const size_t kind = scheduler_.draw_index(3);
+  const size_t kind = scheduler_.draw_index(4);
   const int64_t start_us = scheduler_.draw_integer(0, period_us / 4);
+  if (kind == 3) return schedule_consecutive_steps(start_us + period_us / 4, period_us / 2);
   if (kind < 2) {
     const ClockStep step = kind == 0 ? draw_clock_step() : ClockStep{7200 * kSecondUs, 1.0, true};
     return scheduler_.schedule_event(start_us, [this, step, period_us] {
@@ -424,6 +426,19 @@ void FaultInjector::schedule_lasting_step(int64_t period_us) {
     scheduler_.schedule_event(start_us + delay_us, [this, &host, step_us = step_us] {
       cluster_.checker.observe_clock_step();
       host.clock_step_us += step_us;
+    });
+  }
+}
+
+// The cluster admits the first step, so the stored epochs are beyond the retention by their
+// numbers. The second one meets running collectors, where only the store's clock keeps those
+// epochs.
+void FaultInjector::schedule_consecutive_steps(int64_t start_us, int64_t duration_us) {
+  for (const bool is_first : {true, false}) {
+    const int64_t delay_us = is_first ? 0 : duration_us / 4;
+    scheduler_.schedule_event(start_us + delay_us, [this, is_first, delay_us, duration_us] {
+      scheduler_.schedule_event(duration_us - delay_us,
+                                step_clocks({kMaxClockStepUs, 1.0, /*is_at_boot=*/is_first}));
     });
   }
 }

@@ -22,6 +22,7 @@ class FaultInjector {
 
   ClockStep draw_clock_step();
   void schedule_lasting_step(int64_t period_us);
+  void schedule_consecutive_steps(int64_t start_us, int64_t duration_us);
   void schedule_floods(int64_t period_us);
   void schedule_feed_faults(int64_t period_us);
   void schedule_shard_outage(int64_t period_us);
