@@ -406,6 +406,7 @@ void Uploader::update_transfer(int64_t now_us, uint16_t collector_index, Upload&
 }
 
 void Uploader::evaluate_replies(int64_t now_us, Upload& upload) {
+  if (upload.replies.empty()) return;  // A recovered batch, whose shard this process lacks.
   std::map<uint16_t, int> acknowledgement_counts;  // By shard.
   std::map<uint16_t, int> refusal_counts;
   for (auto& [index, reply] : upload.replies) {

@@ -31,16 +31,23 @@ SlotIndex choose_first_slot(const RecordStore& records, SlotIndex end_slot, size
   return slot;
 }
 
+// A batch may be uploaded before a checkpoint lists it. A later process must encode the same one,
+// even if it knows other shards.
+void pin_shard_layout(ShardLayout& shards, pb::EpochCheckpoint& checkpoint) {
+  std::vector<Epoch>& first_epochs = shards.first_epochs;
+  auto& saved_epochs = *checkpoint.mutable_shard_first_epochs();
+  if (!saved_epochs.empty()) return first_epochs.assign(saved_epochs.begin(), saved_epochs.end());
+  if (const size_t shard_count = checkpoint.shard_count(); shard_count != 0) {
+    first_epochs.resize(std::min(first_epochs.size(), shard_count));
+  }
+  saved_epochs.Assign(first_epochs.begin(), first_epochs.end());
+}
+
 }  // namespace
 
 EpochEncoder::EpochEncoder(const ExportOptions& options, EpochState state)
     : options_(options), state_(std::move(state)) {
-  // All batches of an epoch divide its flows alike, even if a later process knows more shards.
-  std::vector<Epoch>& first_epochs = options_.shards.first_epochs;
-  if (const size_t shard_count = state_.checkpoint.shard_count(); shard_count != 0) {
-    first_epochs.resize(std::min(first_epochs.size(), shard_count));
-  }
-  state_.checkpoint.set_shard_count(options_.shards.get_shard_count());
+  pin_shard_layout(options_.shards, state_.checkpoint);
   if (is_complete()) return;
   if (!state_.checkpoint.is_closed()) {
     state_.checkpoint.set_is_closed(true);

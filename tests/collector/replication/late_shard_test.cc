@@ -91,6 +91,23 @@ TEST_F(LateShardTest, BatchWaitsAndIsSplitOnceTheRouterKnowsTheShard) {
   expect_each_record_once_on_its_shard();
 }
 
+// The router has recovered an epoch from a process that knew more shards.
+TEST_F(LateShardTest, EarlyBatchForAnUnknownShardWaitsForThatShard) {
+  add_shard(kEpoch);
+  pb::Manifest manifest;
+  manifest.add_batches()->set_record_count(kRecordCount);
+  manifest_.content = SharedBytes(manifest.SerializeAsString());
+  const std::vector<UploadObject> objects =
+      split_batches({batch_, manifest_}, 0, {kTiming, shards_});
+  for (const size_t index : {0, 1}) get_uploader().add_early_batch(now_us_, objects[index]);
+  get_uploader().add_objects(now_us_, objects);
+  run_for(kSecondUs);
+  EXPECT_TRUE(results_.empty());
+  get_uploader().set_shards(shards_);
+  run_for(3 * kSecondUs);
+  expect_each_record_once_on_its_shard();
+}
+
 TEST_F(LateShardTest, RestartWithTheOriginalAndTheSplitGroupUploadsOnlyOne) {
   add_shard(kEpoch);
   upload_epoch_for_one_shard();
