@@ -14,6 +14,14 @@ void deliver_hop(Cluster& cluster, const PacketArrival& arrival) {
   const Context& context = arrival.context;
   const Host& host = cluster.network.hosts.at({Role::kRouter, context.router});
   if (!host.process || host.pause_count > 0) cluster.checker.observe_lost_packet(context.router);
+  if (cluster.profile == Profile::kLiveView && context.previous == kNoRouter) {
+    const int64_t time_us = host.process ? host.process->get_time_us()
+                                         : cluster.scheduler.get_time_us() + host.clock_offset_us;
+    const std::pair key(context.router, time_us / kTopWindowUs);
+    ++cluster.entering_packet_counts[key];
+    cluster.misdated_packet_counts[key] +=
+        std::abs(time_us - cluster.scheduler.get_time_us()) > cluster.timing.clock_error_us;
+  }
   if (!host.process) return;
   CaptureQueue& queue = *cluster.capture_queues.at(context.router);
   if (host.pause_count > 0) return queue.add_drop(host.process->get_time_us());
@@ -31,6 +39,10 @@ void replace_moved_ranges(const HashRanges& ranges, Message& message) {
 }
 
 void intercept_message(Cluster& cluster, NodeId destination, Message& message) {
+  if (message.channel == Channel::kTop) {
+    if (destination.role == Role::kCollector) inject_live_view_bug(cluster.bug, message);
+    return;
+  }
   if (destination.role == Role::kRouter && message.channel == Channel::kUpload) {
     if (parse_proto<pb::UploadReply>(message.header.view()).awaits_credit())
       cluster.checker.increment_counter("awaited_credit");
@@ -123,6 +135,9 @@ void Cluster::start_process(Host& host) {
     host.disk.set_sync_failure(false);  // A collector that cannot sync refuses to start.
     host.process = std::move(host.waiting_process);
     kStarters.at(static_cast<size_t>(host.id.role))(*this, *host.process);
+    if (profile == Profile::kLiveView && host.id.role == Role::kCollector) {
+      start_live_view(*this, *host.process);
+    }
   });
 }
 

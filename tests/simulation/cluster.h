@@ -2,6 +2,7 @@
 
 #include "collector/pipeline/arrival_notifier.h"
 #include "collector/replication/replica.h"
+#include "common/protocol/top.h"
 #include "controller/node/controller.h"
 #include "router/node/stop_record.h"
 #include "tests/simulation/chain_checker.h"
@@ -58,6 +59,10 @@ struct Cluster {
   std::map<uint16_t, collector::Replica*> replicas;
   std::map<uint16_t, collector::LocalStore*> local_stores;
 
+  // By the router's clock, also while it is down. Only for Profile::kLiveView.
+  using WindowPacketCounts = std::map<std::pair<RouterId, TopWindow>, int64_t>;
+  WindowPacketCounts entering_packet_counts;
+  WindowPacketCounts misdated_packet_counts;  // Another process may report their window.
   std::map<RouterId, router::StopRecord> stop_records;
   std::map<Epoch, pb::CoverageSummary> latest_summaries;
   std::set<uint16_t> pending_full_reads;  // Collectors that are to merge and check the whole run.
@@ -77,6 +82,9 @@ void start_collector(Cluster& cluster, Process& process);
 void start_pipeline(Cluster& cluster, Process& process, collector::ArrivalNotifier& arrivals);
 // Adds the compactor to the collector in `process`. It compacts the epochs before kCompactedEnd.
 void start_compaction(Cluster& cluster, Process& process, TaskExecutor& write_executor);
+// Adds the live view and a client of it to the collector in `process`.
+void start_live_view(Cluster& cluster, Process& process);
+void inject_live_view_bug(InjectedBug bug, Message& message);
 void forge_period_reply(Cluster& cluster, uint16_t receiver_index, Message& message);
 // Describes an unfinished compaction or repair. Empty if there is none.
 std::string find_uncompacted_epoch(Cluster& cluster);

@@ -1,6 +1,7 @@
 #include "common/upload/uploader.h"
 #include "router/node/clock_monitor.h"
 #include "router/node/router.h"
+#include "router/top/top_reporter.h"
 #include "tests/simulation/cluster.h"
 
 namespace flowstitch::simulation {
@@ -143,7 +144,7 @@ void start_router(Cluster& cluster, Process& process) {
   const uint32_t budget =
       cluster.record_budget * (cluster.bug == InjectedBug::kOversizedTable ? 2 : 1);
   const int hop_count = cluster.get_router_count() + 1;
-  const router::RouterOptions options{
+  router::RouterOptions options{
       .sampler = {host.id.index, budget, static_cast<router::ContextIndex>(hop_count * hop_count)},
       .timing = cluster.timing,
       .incarnation = incarnation,
@@ -151,6 +152,12 @@ void start_router(Cluster& cluster, Process& process) {
       .shards = cluster.storage.shards,
       .controller_count = kControllerCount,
       .previous_stop = cluster.stop_records[host.id.index]};
+  if (cluster.profile == Profile::kLiveView) {
+    options.sampler.top_counter =
+        &process
+             .add_component<router::TopReporter>(process, queue, process.get_time_us(), incarnation)
+             .get_counter();
+  }
   auto& node = process.add_component<StoppableRouter>();
   node.router.emplace(options, std::move(environment), process.get_time_us());
   if (cluster.profile == Profile::kRouterStops)

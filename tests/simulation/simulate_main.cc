@@ -12,6 +12,7 @@ int main(int argument_count, char** arguments) {
                                                 {"shard-outage", Profile::kShardOutage},
                                                 {"several-feeds", Profile::kSeveralFeeds},
                                                 {"floods", Profile::kFloods},
+                                                {"live-view", Profile::kLiveView},
                                                 {"storage", Profile::kStorage},
                                                 {"compaction", Profile::kCompaction},
                                                 {"clock-steps", Profile::kClockSteps}};
@@ -20,7 +21,7 @@ int main(int argument_count, char** arguments) {
     fmt::print(stderr,
                "usage: simulate FIRST_SEED SEED_COUNT "
                "[basic|pipeline|long-outage|site-outage|router-stops|shard-outage|several-feeds|"
-               "storage|compaction|clock-"
+               "floods|live-view|storage|compaction|clock-"
                "steps]\n");
     return 2;
   }

@@ -22,16 +22,18 @@ enum class Property {
   kCurrentFlows,     // In this and the next two, cached data gives the answer of a new computation.
   kCurrentCoverage,
   kCurrentBills,
-  kMonotonicTime,    // A node's time never goes back.
-  kAgreedTime,       // It is far from true time only if two collectors have proposed that.
-  kRedundantFeeds,   // While one feed has no fault, the routing history has no gap.
-  kReplacedBatches,  // A replica deletes a batch only once it and a peer have synced runs of it.
-  kNestedRuns,       // A run lists only batches that all three replicas have held.
-  kFencedRanges,     // A range of a running process moves only if it gains an owner on every path.
-  kMovedRecords,     // A fenced router saves no record of a moved range.
-  kKeptRecords,      // It saves all of its other records.
-  kGrantedRecords,   // A router exports a flow only under a version that grants it.
-  kAuditedRecords,   // It audits a flow as recorded only if it exports it.
+  kMonotonicTime,     // A node's time never goes back.
+  kAgreedTime,        // It is far from true time only if two collectors have proposed that.
+  kRedundantFeeds,    // While one feed has no fault, the routing history has no gap.
+  kReplacedBatches,   // A replica deletes a batch only once it and a peer have synced runs of it.
+  kNestedRuns,        // A run lists only batches that all three replicas have held.
+  kFencedRanges,      // A range of a running process moves only if it gains an owner on every path.
+  kMovedRecords,      // A fenced router saves no record of a moved range.
+  kKeptRecords,       // It saves all of its other records.
+  kGrantedRecords,    // A router exports a flow only under a version that grants it.
+  kAuditedRecords,    // It audits a flow as recorded only if it exports it.
+  kLiveLowerBounds,   // The live view never has more packets than entered.
+  kNamedLiveRouters,  // It names each router that has fewer.
 };
 
 // Defects that a test injects around the production code, to show that each checker can fail.
@@ -67,6 +69,8 @@ enum class InjectedBug {
   kAuditedStandby,       // Audit lists name every flow in the table as recorded.
   kHiddenFloods,         // Manifests omit their flood prefixes.
   kMisnamedFloods,       // They name other addresses.
+  kMisdatedLiveReports,  // Reports of the live view name the next window.
+  kHiddenLiveDrops,      // They deny capture drops.
 };
 
 enum class Profile {
@@ -78,6 +82,7 @@ enum class Profile {
   kShardOutage,  // Like kBasic with two shards, of which one loses its quorum while routes change.
   kSeveralFeeds,  // Like kBasic with three feeds, more faults of them, and more link changes.
   kFloods,        // Adds floods to kBasic, which may begin during any fault.
+  kLiveView,      // Adds to kBasic: each collector has a client of the live view.
   kStorage,       // Adds to kBasic: several shards, an added shard, retention limits and orderly
                   // restarts.
   kCompaction,    // Adds to kStorage: runs replace batches, with faults in each step of that.

@@ -14,6 +14,7 @@ constexpr uint64_t kSiteOutageSeedCount = 80;
 constexpr uint64_t kShardOutageSeedCount = 20;
 constexpr uint64_t kSeveralFeedsSeedCount = 30;
 constexpr uint64_t kFloodSeedCount = 30;
+constexpr uint64_t kLiveViewSeedCount = 30;
 constexpr uint64_t kStorageSeedCount = 20;
 constexpr uint64_t kCompactionSeedCount = 40;
 constexpr uint64_t kPipelineSeedCount = 8;
@@ -115,6 +116,13 @@ TEST_F(SimulationTest, KeepsEveryPromiseDuringFloods) {
   EXPECT_TRUE(is_detected(InjectedBug::kHiddenFloods, Property::kCoverageHeld, kProfile));
   EXPECT_TRUE(is_detected(InjectedBug::kMisnamedFloods, Property::kCoverageHeld, kProfile));
   EXPECT_TRUE(is_detected(InjectedBug::kMisnamedFloods, Property::kWithinBudget, kProfile));
+}
+
+TEST_F(SimulationTest, LiveViewIsExactOrNamesTheRouter) {
+  constexpr Profile kProfile = Profile::kLiveView;
+  run_seeds(kLiveViewSeedCount, kProfile, {"exact_live_router", "named_live_router"});
+  EXPECT_TRUE(is_detected(InjectedBug::kMisdatedLiveReports, Property::kLiveLowerBounds, kProfile));
+  EXPECT_TRUE(is_detected(InjectedBug::kHiddenLiveDrops, Property::kNamedLiveRouters, kProfile));
 }
 
 TEST_F(SimulationTest, KeepsSavedDataAndRecoversFromClockSteps) {

@@ -15,7 +15,8 @@ TopCounter::TopCounter(int64_t start_us, uint64_t seed, WindowHandler handle_win
     : hasher_(seed),
       random_(seed),
       handle_window_(std::move(handle_window)),
-      first_open_window_(start_us / kTopWindowUs) {}
+      first_open_window_(start_us / kTopWindowUs),
+      last_drop_window_((start_us - 1) / kTopWindowUs) {}
 
 void TopCounter::add_packets(const ParsedPacket* packets, const float* new_flow_counts,
                              std::span<const uint16_t> indexes) {

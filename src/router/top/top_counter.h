@@ -77,7 +77,7 @@ class TopCounter {
   WindowHandler handle_window_;
   TopWindow first_open_window_;
   TopWindow first_flow_window_ = 0;
-  TopWindow last_drop_window_ = -1;
+  TopWindow last_drop_window_;  // Initially the window within which counting starts.
   std::array<Slot, kSlotCount> slots_;
   WindowCounts empty_counts_;
   PinnedAddresses pinned_addresses_;
