@@ -113,6 +113,37 @@ def test_failed_write_for_one_receiver_repeats_no_hit_at_another(config_path, wa
     assert list_hit_keys(watch.read_alerts(), epoch) == expected_keys
 
 
+def test_crash_during_a_failed_write_loses_no_hit(config_path, watch):
+    epoch = int(time.time()) // EPOCH_SECONDS - 70
+    watch.rules_path.write_text(PORT_RULES)
+    queue_path = watch.directory / "state/stdout"
+    with watch.run_process(*get_period_options(epoch), expected_status=-9) as process:
+        watch.wait_for_log("and 1 hunts")
+        queue_path.rename(watch.directory / "queue")
+        queue_path.symlink_to("/dev/full")
+        upload_routers(config_path, epoch)
+        watch.wait_for_log("state/stdout")
+        process.kill()
+    queue_path.unlink()
+    expected_keys = list_keys(query_rows(config_path, epoch, "--filter", FILTER))
+    with watch.run_process(*get_period_options(epoch)):
+        watch.wait_for_alerts(len(expected_keys), start_us=get_start_us(epoch))
+    assert list_hit_keys(watch.read_alerts(), epoch) == expected_keys
+
+
+def test_hunts_beyond_the_limits_of_one_request_all_run(config_path, watch):
+    epoch = upload_past_epoch(config_path, 14)
+    address = find_rare_destinations(config_path, epoch)[0]
+    unused_entries = (f"ff02::{index >> 16:x}:{index & 0xFFFF:x}\n" for index in range(250_000))
+    (watch.directory / "servers.txt").write_text(address + "\n" + "".join(unused_entries))
+    hunts = [LIST_HUNT] * 5 + [{"filter": f"dst host {address}"}] * 260
+    tables = ({**hunt, "name": str(index), "max_hits": 1} for index, hunt in enumerate(hunts))
+    watch.rules_path.write_text(format_rules("hunt", *tables))
+    with watch.run_process(*get_period_options(epoch)):
+        alerts = watch.wait_for_alerts(len(hunts), kind="hit", start_us=get_start_us(epoch))
+    assert [alert["rule"] for alert in alerts] == list(map(str, range(len(hunts))))
+
+
 def test_deleted_backlog_and_unwritable_refusals_do_not_end_the_process(config_path, watch):
     epoch = upload_past_epoch(config_path, 40)
     watch.rules_path.write_text(format_rules("hunt", {"name": "all", "max_hits": 1}))
