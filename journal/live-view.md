@@ -88,3 +88,8 @@ A run with 40 million flows and a threshold of 15,000 for floods of 20,000 gave 
 | 20,000 | 1 s | 0.82 s (0.71 to 1.19) | 1.89 s (1.14 to 2.23) |
 
 The least possible for a mean over one second is 0.17 s and 0.67 s. The rest is half a window.
+
+## The simulation
+
+The profile `live-view` found that a router reported the window of its start as complete; 400 seeds pass since. It also showed that a late router's period can be 20 s old for a moment,
+while a resumed collector reads its backlog. A limit on that age was not built: it would hide every attack at a router whose clock is further behind.

@@ -40,3 +40,23 @@ The project's HTTP client speaks only TLS with the deployment's authority, so re
 
 A rule compares the rates of one second, which slides every 0.25 s. A window of 0.25 s would fire on a burst of a quarter of the rate, and gains time only for an attack below four times the threshold.
 An address that is absent from the view proves nothing while its ingress routers are silent, so that time does not count toward a resolution.
+
+## Faults that testing found
+
+| Fault | Fix, and what was rejected |
+|---|---|
+| One request had the lowest minimum of all rules, and no prefixes beyond 100. With 200 busy servers under a rule of 1 million packets/s, an attack of 2,000 under a rule of 1,500 got no exact counter and no alert. | `POST /v1/top` has minimums per prefix. One request per rule would cost 70 CPU ms each at 2,000 routers. |
+| `watch` stayed with a collector that lacked up to half of the routers. | It changes once per router that has been missing for a second. It alternates between two collectors, because a rolling restart of the routers would otherwise subscribe all of them. |
+| While most routers were missing, as early in an upgrade, no alert resolved. | The reporting routers are compared with those during the attack. |
+| With collector 0 on 0.6.0, `top` failed and `watch` never started. | Clients pass over a collector that lacks the route. Thresholds do not wait for the check of the hunts. |
+| On a state disk of 600 KB, 1,000 of 5,429 hits were sent, 12,500 times in all within 16 s. | The failed write is retried, not the search. Staging an epoch's batches would need room for all of them. |
+| Late records repeated the hits of a look-back, and a wider entry those of the entries within it. A longer `look_back` searched nothing. | Look-backs use the open epochs' logs, and search only new addresses. A longer period counts as a changed hunt. |
+| A list that a failed download had emptied replaced the former one. | 0 bytes is an error while there is a former list. |
+| Deleting a backlog ended the process with status 2, which the unit does not restart. | The batch is skipped. |
+| An endless response took 540 MB in a second, and a slow one blocked the receiver's queue and the stop. | The body is read for at most 4 KiB and 1 s. |
+| 50 lists of 300,000 entries took 1,412 MB on a collector. | A request has at most 1.2 million ranges: 645 MB with a look-back beside it. `watch` itself needs 1.7 GB and 45 CPU seconds to load them. |
+
+Afterwards, two shards got late records, 24 list changes and three losses of a quorum, with a webhook that failed a third of its requests. All 40,282 hits arrived once.
+With SIGKILL after most steps, so did all 26,517. With clocks up to 0.9 s off and collectors that were cut off or paused 0.2 s before, floods of 1.6 times the threshold fired after 1.1 to 1.7 s.
+
+Of 17 mutations, the tests now detect all. One, an overflow on another shard alone, survived until it got its own test.

@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 #include <random>
 
+#include "collector/query/hunt_matcher.h"
 #include "common/hunt/packed_ranges.h"
 #include "tests/collector/query/sharded_api.h"
 
@@ -177,6 +178,18 @@ TEST_F(HuntTest, GroupsThatFitNoPartitionLeaveTheTotalsAndTheOtherHunts) {
   EXPECT_EQ(answers[0]["has_omitted_groups"], true);
   EXPECT_EQ(answers[0]["flows"], 40'000);
   EXPECT_EQ(answers[1]["hits"].size(), 50);
+}
+
+TEST_F(HuntTest, OverflowOnAnotherShardAloneIsAnOverflow) {
+  add_hunt().set_group_by("src_addr");
+  const Hunt hunt =
+      parse_hunt(request_.hunts(0), {ShardedApi::kFirstEpoch, ShardedApi::kFirstEpoch}, {}, 0);
+  ASSERT_EQ(hunt.error, "");
+  HuntMatcher matcher(hunt, request_, 1, size_t{1} << 20);
+  pb::HuntShardSummary summary;
+  summary.set_has_overflowed(true);
+  matcher.read_shard_frame(FrameType::kSummary, summary.SerializeAsString(), 0);
+  EXPECT_TRUE(matcher.has_overflowed());
 }
 
 TEST_F(HuntTest, ListsBeyondTheLimitAreRefused) {
