@@ -35,7 +35,7 @@ constexpr double kSampledFlowsPerPart = 160'000;  // In one epoch.
 // Of one link state. This limits the observer's result, which has them for each report.
 constexpr double kListedPathCount = 50'000;
 
-constexpr double kStoredBytesPerRecord = 50;  // With indexes.
+constexpr double kStoredBytesPerRecord = 90;  // With the runs and rollups of recent epochs.
 
 struct HostRow {
   std::string name;
