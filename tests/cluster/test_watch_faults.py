@@ -1,6 +1,5 @@
 """`flowstitch watch` sends each hit once while its lists change and its files or receivers fail."""
 
-import shutil
 import socket
 import ssl
 import subprocess
@@ -25,6 +24,7 @@ from watch_process import TIMEOUT_SECONDS, Watch, format_rules, run_webhook
 
 LIST_HUNT = {"name": "servers", "prefix_file": "servers.txt", "prefix_list": "dst_addr"}
 PORT_RULES = format_rules("hunt", {"name": "ports", "filter": FILTER})
+UNMATCHED_RULES = format_rules("hunt", {"name": "ports", "filter": "ipv4 and ipv6"})
 
 
 @pytest.fixture(scope="module")
@@ -92,15 +92,22 @@ def test_list_that_a_failed_download_has_emptied_stays_in_force(config_path, wat
         watch.wait_for_alerts(1, start_us=get_start_us(epoch + 1))
 
 
+def make_queue_unwritable(watch, queue_path):
+    """`watch` must run UNMATCHED_RULES, so that it does not write meanwhile."""
+    watch.wait_for_log("and 1 hunts")
+    queue_path.rmdir()
+    queue_path.symlink_to("/dev/full")
+    watch.rules_path.write_text(PORT_RULES)
+    watch.wait_for_log("and 1 hunts", 2)
+
+
 def test_failed_write_for_one_receiver_repeats_no_hit_at_another(config_path, watch):
     epoch = int(time.time()) // EPOCH_SECONDS - 30
-    watch.rules_path.write_text(PORT_RULES)
+    watch.rules_path.write_text(UNMATCHED_RULES)
     queue_path = watch.directory / "state/webhook-1"
     with run_webhook(lambda alerts: 200) as (url, received_alerts):
         with watch.run_process(*get_period_options(epoch), "--webhook", url):
-            watch.wait_for_log("and 1 hunts")
-            shutil.rmtree(queue_path)
-            queue_path.symlink_to("/dev/full")
+            make_queue_unwritable(watch, queue_path)
             upload_routers(config_path, epoch)
             watch.wait_for_log("webhook-1")
             queue_path.unlink()
@@ -115,12 +122,10 @@ def test_failed_write_for_one_receiver_repeats_no_hit_at_another(config_path, wa
 
 def test_crash_during_a_failed_write_loses_no_hit(config_path, watch):
     epoch = int(time.time()) // EPOCH_SECONDS - 70
-    watch.rules_path.write_text(PORT_RULES)
+    watch.rules_path.write_text(UNMATCHED_RULES)
     queue_path = watch.directory / "state/stdout"
     with watch.run_process(*get_period_options(epoch), expected_status=-9) as process:
-        watch.wait_for_log("and 1 hunts")
-        queue_path.rename(watch.directory / "queue")
-        queue_path.symlink_to("/dev/full")
+        make_queue_unwritable(watch, queue_path)
         upload_routers(config_path, epoch)
         watch.wait_for_log("state/stdout")
         process.kill()
