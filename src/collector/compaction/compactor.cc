@@ -248,7 +248,9 @@ void Compactor::run_agreed_step(const Round& round) {
         if (!is_ready) return find_work(period.first);
         submit_disk_task(
             environment_.write_executor,
-            [&store, period] { return remove_superseded_runs(store, period); },
+            [&store, timing = options_.timing, period] {
+              return remove_superseded_runs(store, timing, period);
+            },
             [this, period, ids](int64_t, bool is_done) {
               replace_batches(period, is_done ? ids : std::vector<ObjectId>());
             });

@@ -2,6 +2,7 @@
 
 #include "collector/compaction/run_verification.h"
 #include "collector/replication/sorted_ids.h"
+#include "collector/runs/run.h"
 #include "common/base/cancellation.h"
 #include "common/base/log.h"
 #include "common/protocol/object_ids.h"
@@ -40,11 +41,12 @@ std::optional<RunSummary> find_candidate(LocalStore& store, const Period& period
 }
 
 // Queries can use a run only for these epochs.
-size_t count_current_epochs(LocalStore& store, const RunName& name) {
-  return std::ranges::count_if(read_run_summary(store.get_runs().open_file(name)).epochs,
-                               [&](const EpochDigest& epoch) {
-                                 return store.sum_digests(epoch.epoch, epoch.epoch) == epoch.digest;
-                               });
+size_t count_current_epochs(LocalStore& store, const Timing& timing, const RunName& name) {
+  const Run run(store.get_runs().open_file(name));
+  return std::ranges::count_if(run.get_epochs(), [&](const RunEpoch& stored) {
+    const auto& [epoch, digest, previous_digest] = stored.identity;
+    return stored.has_current_merge(timing) && store.sum_digests(epoch, epoch) == digest;
+  });
 }
 
 }  // namespace
@@ -143,7 +145,7 @@ bool replace_listed_batches(LocalStore& store, std::span<const ObjectId> ids) {
   return !listed_ids.empty() && store.replace_batches(epoch, listed_ids);
 }
 
-bool remove_superseded_runs(LocalStore& store, const Period& period) {
+bool remove_superseded_runs(LocalStore& store, const Timing& timing, const Period& period) {
   const std::shared_ptr<void> lock = store.get_disk().try_lock_directory(kBackupLockDirectory);
   if (!lock) return false;
   SavedRuns& runs = store.get_runs();
@@ -156,7 +158,8 @@ bool remove_superseded_runs(LocalStore& store, const Period& period) {
   for (const RunName& name : runs.list_runs(period.first, period.last)) {
     if (!runs.is_intact(name)) continue;
     std::vector<ObjectId> ids = runs.list_batches(name, first, name.last);
-    ranked_runs.push_back({{ids.size(), count_current_epochs(store, name), name}, std::move(ids)});
+    ranked_runs.push_back(
+        {{ids.size(), count_current_epochs(store, timing, name), name}, std::move(ids)});
   }
   std::ranges::sort(ranked_runs, std::greater(), &RankedRun::rank);
   for (size_t index = 1; index < ranked_runs.size(); ++index) {

@@ -43,7 +43,7 @@ bool is_ready_for_deletion(LocalStore& store, const Period& period, const std::s
 // `ids` are sorted batches of one epoch. Returns false if it has replaced none.
 bool replace_listed_batches(LocalStore& store, std::span<const ObjectId> ids);
 // Removes each run whose unexpired batches another, intact run lists.
-bool remove_superseded_runs(LocalStore& store, const Period& period);
+bool remove_superseded_runs(LocalStore& store, const Timing& timing, const Period& period);
 // The batches that only this run lists count as lost.
 void discard_run(LocalStore& store, const RunName& name);
 // Writes those of `stubs` that an intact run lists, and returns the ids of the others.

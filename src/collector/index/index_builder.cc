@@ -11,8 +11,7 @@ bool is_index_current(const IndexBuilder& builder, const IndexLocation& location
     const std::optional<IndexFile> file =
         open_index_file(builder.kind, location.get_path(builder.store));
     return file &&
-           select_described_epochs(builder.store, *file, epochs, builder.timing_bounds).size() ==
-               epochs.size();
+           select_described_epochs(*file, epochs, builder.timing_bounds).size() == epochs.size();
   } catch (const CorruptDataError&) {
     return false;
   }

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "collector/index/run_directory.h"
 #include "common/base/cancellation.h"
 #include "common/base/log.h"
 
@@ -19,7 +18,7 @@ std::vector<EpochIdentity> offer_index_file(ObjectStore& store, const IndexKind&
     const std::optional<IndexFile> file = open_index_file(kind, path);
     if (!file) return {};
     std::vector<EpochIdentity> described =
-        select_described_epochs(store, *file, epochs, pack_timing_bounds(timing));
+        select_described_epochs(*file, epochs, pack_timing_bounds(timing));
     if (!described.empty() && read_file(*file, described, thread_index)) return described;
   } catch (const CorruptDataError& error) {
     log_warning("deleting {}: {}", path, error.what());
@@ -30,23 +29,15 @@ std::vector<EpochIdentity> offer_index_file(ObjectStore& store, const IndexKind&
 
 }  // namespace
 
-std::vector<EpochIdentity> select_described_epochs(ObjectStore& store, const IndexFile& file,
+std::vector<EpochIdentity> select_described_epochs(const IndexFile& file,
                                                    std::span<const EpochIdentity> epochs,
                                                    uint64_t timing_bounds) {
   std::vector<EpochIdentity> described;
+  if (file.get_timing_bounds() != timing_bounds) return described;
   std::ranges::copy_if(epochs, std::back_inserter(described), [&](const EpochIdentity& identity) {
     return std::ranges::count(file.get_epochs(), identity) > 0;
   });
-  if (file.get_timing_bounds() == timing_bounds) return described;
-  std::vector<EpochIdentity> saved;
-  for (const OpenRun& run : open_saved_runs(store, described)) {
-    for (const Epoch epoch : run.epochs) {
-      const RunEpoch& stored = *run.run->find_epoch(epoch);
-      if (stored.timing_bounds == file.get_timing_bounds()) saved.push_back(stored.identity);
-    }
-  }
-  std::ranges::sort(saved, {}, &EpochIdentity::epoch);
-  return saved;
+  return described;
 }
 
 std::vector<EpochIdentity> read_index_files(ObjectStore& store, const IndexKind& kind,

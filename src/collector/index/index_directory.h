@@ -30,9 +30,9 @@ inline IndexLocation locate_hour_file(const IndexKind& kind, Epoch epoch) {
   return {get_hour_begin(epoch) + kEpochsPerHour - 1, std::string("hour.") + kind.name};
 }
 
-// Those of the ascending `epochs` that `file` describes with exactly their objects, and with either
-// `timing_bounds` or the bounds of their saved run.
-std::vector<EpochIdentity> select_described_epochs(ObjectStore& store, const IndexFile& file,
+// Those of the ascending `epochs` that `file` describes with exactly their objects and with
+// `timing_bounds`.
+std::vector<EpochIdentity> select_described_epochs(const IndexFile& file,
                                                    std::span<const EpochIdentity> epochs,
                                                    uint64_t timing_bounds);
 

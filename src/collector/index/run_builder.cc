@@ -41,7 +41,8 @@ bool has_hour_run(const RunBuilder& builder, std::vector<EpochIdentity>& epochs)
   open_derived_run(builder.store, builder.timing, locate_hour_run(epochs.front().epoch), remaining);
   if (remaining.empty()) return true;
   std::vector<EpochIdentity> changed = epochs;
-  if (open_saved_runs(builder.store, changed).empty() || changed.size() >= kMinChangedEpochCount)
+  if (open_saved_runs(builder.store, builder.timing, changed).empty() ||
+      changed.size() >= kMinChangedEpochCount)
     return false;
   std::erase_if(epochs, [&](const EpochIdentity& identity) {
     return std::ranges::count(changed, identity) > 0;

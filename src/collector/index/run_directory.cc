@@ -3,12 +3,10 @@
 #include <unistd.h>
 
 #include "common/base/log.h"
-#include "common/protocol/format_versions.h"
 
 namespace flowstitch::collector {
 namespace {
 
-// A saved run keeps the merge settings with which it was written.
 OpenRun open_run(ObjectStore& store, const Timing& timing, std::string path, bool is_saved,
                  std::vector<EpochIdentity>& epochs) {
   OpenRun result{.path = std::move(path), .is_saved = is_saved};
@@ -24,9 +22,8 @@ OpenRun open_run(ObjectStore& store, const Timing& timing, std::string path, boo
   }
   std::erase_if(epochs, [&](const EpochIdentity& identity) {
     const RunEpoch* stored = result.run->find_epoch(identity.epoch);
-    const bool is_described = stored != nullptr && stored->identity == identity &&
-                              (is_saved || (stored->timing_bounds == pack_timing_bounds(timing) &&
-                                            stored->merge_rules_version == kMergeRulesVersion));
+    const bool is_described =
+        stored != nullptr && stored->identity == identity && stored->has_current_merge(timing);
     if (is_described) result.epochs.push_back(identity.epoch);
     return is_described;
   });
@@ -45,11 +42,12 @@ OpenRun open_derived_run(ObjectStore& store, const Timing& timing, const IndexLo
   return open_run(store, timing, location.get_path(store), /*is_saved=*/false, epochs);
 }
 
-std::vector<OpenRun> open_saved_runs(ObjectStore& store, std::vector<EpochIdentity>& epochs) {
+std::vector<OpenRun> open_saved_runs(ObjectStore& store, const Timing& timing,
+                                     std::vector<EpochIdentity>& epochs) {
   std::vector<OpenRun> runs;
   if (epochs.empty()) return runs;
   for (std::string& path : store.list_saved_runs(epochs.front().epoch, epochs.back().epoch)) {
-    OpenRun run = open_run(store, {}, std::move(path), /*is_saved=*/true, epochs);
+    OpenRun run = open_run(store, timing, std::move(path), /*is_saved=*/true, epochs);
     if (!run.epochs.empty()) runs.push_back(std::move(run));
   }
   return runs;
@@ -62,7 +60,7 @@ std::vector<OpenRun> open_runs(ObjectStore& store, const Timing& timing,
     if (!run.epochs.empty()) runs.push_back(std::move(run));
   };
   const auto add_saved_runs = [&] {
-    for (OpenRun& run : open_saved_runs(store, epochs)) add_run(std::move(run));
+    for (OpenRun& run : open_saved_runs(store, timing, epochs)) add_run(std::move(run));
   };
   const auto add_hour_run = [&] {
     if (!epochs.empty())

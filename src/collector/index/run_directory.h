@@ -31,7 +31,8 @@ OpenRun open_derived_run(ObjectStore& store, const Timing& timing, const IndexLo
 
 // The same for the saved runs, or for all runs. `epochs` ascend within one hour. No epoch is in two
 // runs.
-std::vector<OpenRun> open_saved_runs(ObjectStore& store, std::vector<EpochIdentity>& epochs);
+std::vector<OpenRun> open_saved_runs(ObjectStore& store, const Timing& timing,
+                                     std::vector<EpochIdentity>& epochs);
 std::vector<OpenRun> open_runs(ObjectStore& store, const Timing& timing,
                                std::vector<EpochIdentity>& epochs);
 

@@ -1,3 +1,3 @@
 add_module(MODULES collector/delivery collector/history collector/pipeline collector/runs
            PACKAGES libxxhash absl_btree absl_flat_hash_map absl_inlined_vector
-           TEST_MODULES common/config router/sampling)
+           TEST_MODULES collector/index collector/replication common/config router/sampling)

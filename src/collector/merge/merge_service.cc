@@ -77,7 +77,7 @@ std::vector<EpochStatus> MergeService::read_statuses(Epoch first, Epoch last,
                                                      bool needs_flow_counts) {
   std::vector<EpochStatus> statuses;
   const std::vector<MergeInput> inputs = read_inputs(first, last);
-  const SavedMerges saved_merges(store_, first, last);
+  const SavedMerges saved_merges(store_, timing_, first, last);
   for (const MergeInput& input : inputs) {
     if (const RunEpoch* saved = saved_merges.find_merge(input.get_identity())) {
       statuses.push_back(

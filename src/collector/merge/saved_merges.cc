@@ -6,7 +6,7 @@
 
 namespace flowstitch::collector {
 
-SavedMerges::SavedMerges(ObjectStore& store, Epoch first, Epoch last) {
+SavedMerges::SavedMerges(ObjectStore& store, const Timing& timing, Epoch first, Epoch last) {
   for (const std::string& path : store.list_saved_runs(first, last)) {
     try {
       if (RunFilePointer file =
@@ -17,6 +17,7 @@ SavedMerges::SavedMerges(ObjectStore& store, Epoch first, Epoch last) {
       log_warning("cannot read {}: {}", path, error.what());
     }
   }
+  std::erase_if(epochs_, [&](const RunEpoch& epoch) { return !epoch.has_current_merge(timing); });
 }
 
 const RunEpoch* SavedMerges::find_merge(const EpochIdentity& identity) const {

@@ -11,6 +11,7 @@
 #include "collector/runs/stripe.h"
 #include "common/batch/address_range.h"
 #include "common/batch/batch_encoder.h"
+#include "common/protocol/format_versions.h"
 
 namespace flowstitch::collector {
 
@@ -27,6 +28,12 @@ struct RunEpoch {
   uint64_t flow_count = 0;
   uint64_t flow_bytes = 0;  // The sum over its merged flows.
   uint64_t batch_count = 0;
+
+  // A merge assumes that the adjacent epochs have its bounds and rules, so any other result could
+  // count a packet that they count too.
+  bool has_current_merge(const Timing& timing) const {
+    return timing_bounds == pack_timing_bounds(timing) && merge_rules_version == kMergeRulesVersion;
+  }
 };
 
 struct RunBatch {

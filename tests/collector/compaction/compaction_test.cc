@@ -135,6 +135,28 @@ TEST_F(CompactionTest, ALateBatchStaysBesideTheRunUntilASuccessorListsIt) {
   EXPECT_TRUE(has_all_records(0));
 }
 
+// Runs of equal rank are ordered by their checksums, so several bounds are needed.
+TEST(CompactionBoundsTest, ARunWithTheCurrentTimingBoundsSupersedesOneWithOthers) {
+  for (int64_t path_delay_us = 1; path_delay_us <= 8; ++path_delay_us) {
+    CompactingShard shard;
+    shard.save_period(kPeriodStart);
+    Timing former_timing = kShardTiming;
+    former_timing.path_delay_us = path_delay_us;
+    const std::string former_run = write_test_run(
+        read_test_inputs(shard.get_store(0), kPeriodStart, kPeriodStart + 2), former_timing);
+    for (MemoryDisk& disk : shard.disks) save_test_candidate(disk, kPeriodStart, former_run);
+    ASSERT_TRUE(shard.run_until([&] { return shard.is_compacted(); }));
+    const std::vector<RunName> former_names = shard.list_runs(0);
+    for (const uint16_t index : {0, 1, 2}) shard.write_candidate(index);
+    shard.run_for(5 * kSecondUs);
+    for (const uint16_t index : {0, 1, 2}) {
+      EXPECT_EQ(shard.list_runs(index).size(), 1);
+      EXPECT_NE(shard.list_runs(index), former_names);
+      EXPECT_TRUE(shard.has_all_records(index));
+    }
+  }
+}
+
 // A router repeats an upload whose acknowledgement it has missed.
 TEST_F(CompactionTest, AcknowledgesARepeatedUploadButNotAnotherBatchWithItsId) {
   ASSERT_TRUE(compact_period());

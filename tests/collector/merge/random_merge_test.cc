@@ -1,19 +1,21 @@
 // Sends packets on random walks past routers with skewed clocks and changing ranges, then compares
 // merge with the packets that were sent.
-#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 #include <xxhash.h>
 
+#include <fstream>
 #include <random>
 #include <set>
 
 #include "collector/merge/epoch_merger.h"
+#include "collector/merge/merge_service.h"
 #include "common/flow/discard_bucket.h"
 #include "common/flow/translation.h"
 #include "common/protocol/translated_prefixes.h"
 #include "tests/collector/merge/merged_rows.h"
 #include "tests/support/memory_object_store.h"
 #include "tests/support/record_builder.h"
+#include "tests/support/run_candidates.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -231,16 +233,28 @@ TEST(RandomMergeTest, CountsNoPacketTwiceOnAnyWalk) {
   }
 }
 
-// A saved run keeps the bounds of its merge, and the next epoch may be merged again with others.
+// A run of one epoch is saved with the `earlier` bounds, and the collector now has the `later`
+// ones.
 size_t count_flows_with_repeated_packets(const Timing& earlier, const Timing& later) {
+  constexpr Epoch kSavedEpoch = kFirstEpoch + 1;
   size_t flow_count = 0;
   for (uint64_t seed = 0; seed < 40; ++seed) {
     RandomNetwork network(seed);
+    MemoryObjectStore& store = network.store;
+    HistoryBuilder histories{later, {{"a"}}, {true}};
+    MergeService service(later, store, histories);
+    const MergeInput saved_input = service.read_local_input(kSavedEpoch);
+    const std::string path = store.get_cache_directory(kSavedEpoch) + "/saved.run";
+    std::ofstream(path) << write_test_run({&saved_input, 1}, earlier);
+    store.saved_runs[path] = {kSavedEpoch, kSavedEpoch};
+
     std::map<FlowKey, Counters> totals;
-    for (const Epoch epoch : {kFirstEpoch + 1, kFirstEpoch + 2}) {
-      const MergeInput input{network.store.read_local(epoch), network.store.read_local(epoch - 1)};
-      const Timing& timing = epoch == kFirstEpoch + 1 ? earlier : later;
+    for (Epoch epoch = kFirstEpoch; epoch < kFirstEpoch + kEpochCount; ++epoch) {
+      const MergeInput input = service.read_local_input(epoch);
+      std::vector identities = {input.get_identity()};
+      const Timing& timing = open_runs(store, later, identities).empty() ? later : earlier;
       const MergedEpoch merged(input, SharedBytes(merge_epoch(input, timing, {})));
+      EXPECT_EQ(service.read_statuses(epoch, epoch).at(0).revision, merged.get_revision());
       for (const FlowRow& flow : read_rows(merged, RowKind::kFlows))
         add_counters(flow.counters, totals[flow.key]);
     }
@@ -251,12 +265,10 @@ size_t count_flows_with_repeated_packets(const Timing& earlier, const Timing& la
   return flow_count;
 }
 
-// Open: a merge assumes that the previous epoch was merged with its own bounds.
 TEST(RandomMergeTest, CountsNoPacketTwiceAcrossAChangeOfTheBounds) {
   constexpr Timing kWiderTiming{.epoch_us = 60, .clock_error_us = 4, .path_delay_us = 2};
   EXPECT_EQ(count_flows_with_repeated_packets(kWiderTiming, kWiderTiming), 0);
-  EXPECT_NONFATAL_FAILURE(
-      EXPECT_EQ(count_flows_with_repeated_packets(kShortTiming, kWiderTiming), 0), "Which is");
+  EXPECT_EQ(count_flows_with_repeated_packets(kShortTiming, kWiderTiming), 0);
   EXPECT_EQ(count_flows_with_repeated_packets(kWiderTiming, kShortTiming), 0);
 }
 

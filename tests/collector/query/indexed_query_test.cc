@@ -332,16 +332,23 @@ TEST_F(IndexedQueryTest, OldestServedEpochIsReadFromItsRun) {
   EXPECT_EQ(remove_overlays(), 0);
 }
 
-TEST_F(IndexedQueryTest, OtherTimingBoundsRebuildNothingOfSavedRuns) {
+TEST_F(IndexedQueryTest, SavedRunsOfOtherTimingBoundsAreNotUsedAndAreWrittenAgain) {
   indexed_.builder_timing.clock_error_us *= 2;
   indexed_.update_indexes();
   save_hour_runs();
-  remove_overlays();
+  const Queries queries = {{{"total", "true"}}, {{"address", "10.0.0.1"}}};
+  for (const ShardedApi::Parameters& query : queries) {
+    remove_overlays();
+    compare_answers({query});
+    EXPECT_EQ(remove_overlays(), kEpochOffsets.size() * kShardCount);
+  }
   indexed_.builder_timing = {};
   indexed_.update_indexes();
-  compare_all_answers();
+  EXPECT_EQ(list_files("/hour.flows.run").size(), 3 * kShardCount);
+  remove_overlays();
+  compare_answers(queries);
   EXPECT_EQ(remove_overlays(), 0);
-  EXPECT_TRUE(list_files("flows.run").empty());
+  compare_all_answers();
 }
 
 TEST_F(IndexedQueryTest, DamagedPagesOfASavedRunAreRepairedDuringTheQuery) {
