@@ -75,10 +75,16 @@ Polling the epoch every 20 ms took half a core, mostly in tree lookups and in co
 One run of Suvara's size on one machine (400 routers, 6 million flows, 30 s epochs, data in memory), at a load of 50 to 90, gave the complete report after 1.41, 1.06 and 0.81 s, and the first
 search 0.03 s later. Both came 0.3 to 0.4 s after the last upload.
 
-## Not done: settings that belong to their epoch
+## Settings that belong to their epoch
 
-A saved run keeps the `clock_error_ms` and `path_delay_ms` of its merge. Later epochs, and all coverage summaries, are still computed again after a change.
+A saved run first kept the `clock_error_ms` and `path_delay_ms` of its merge, so that a change rebuilt nothing. But a merge decides with its own bounds which parts the previous epoch may
+count. Next to a run with other bounds, a packet could count in both epochs: on random walks, doubling the bounds between two epochs did so for 6 of 4,800 flows.
 
-The bounds could be the id of a saved object in each epoch, so that digests name them. A merge would then need the previous epoch's bounds too, because they decide which parts that epoch may count.
-Today it uses its own for both, also next to a saved run with other bounds. That can count a packet in both epochs: on random walks, doubling the bounds between two
-epochs did so for 6 of 4,800 flows, and halving them for none. `RandomMergeTest.CountsNoPacketTwiceAcrossAChangeOfTheBounds` expects that failure.
+| Option | Result |
+|---|---|
+| A merge reads the previous epoch's bounds from its saved run | Not enough. A peer can save that run afterwards, and an unsaved hour can precede a saved one. Each derived file would have to name both bounds, and each request compare them with the runs. |
+| Eligibility uses fixed bounds | It changes the rows of release 0.6.0 for other settings than the defaults, and loses scrubbed traffic where paths are slower. |
+| The bounds are a saved object of each epoch, so that digests name them | The way to rebuild nothing, and the only cure for [bills](bugs/1140-bill-across-changed-bounds.md). Not built: it needs a new kind of object, a rule for epochs without one, and changes to all derived files. |
+| A saved run answers only under the current bounds and merge rules | Chosen. As in 0.6.0, a change rebuilds everything, and thereby corrects counts that too small a bound had made too high. |
+
+The rewritten run lists the same batches as its predecessor, so it supersedes that by its number of current epochs.

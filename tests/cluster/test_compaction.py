@@ -238,6 +238,32 @@ def test_late_batch_stays_beside_the_run_and_completes_the_answers(shard, tmp_pa
     assert shard.list_runs(1) == runs
 
 
+def test_runs_are_written_again_after_a_change_of_the_path_delay(shard, tmp_path):
+    def raise_path_delay(old_shard):
+        path = old_shard.collectors.get_config_path()
+        path.write_text(path.read_text().replace("path_delay_ms = 150", "path_delay_ms = 900"))
+
+    def read_run_names(old_shard):
+        return [[path.name for path in old_shard.list_runs(index)] for index in REPLICAS]
+
+    (tmp_path / "expected").mkdir()
+    expected_shard = OldShard("release-0.6.0", tmp_path / "expected")
+    raise_path_delay(expected_shard)
+    with expected_shard.stacks[0], expected_shard.stacks[1], expected_shard.stacks[2]:
+        answers = start_and_compact(expected_shard)
+        statuses = expected_shard.read_statuses()
+
+    start_and_compact(shard)
+    assert shard.read_statuses() != statuses
+    raise_path_delay(shard)
+    for index in REPLICAS:
+        shard.restart_replicas(index)
+        assert shard.read_rows(index, "--format=jsonl") == answers["flows"]
+    wait_until(lambda: read_run_names(shard) == read_run_names(expected_shard), 60)
+    assert shard.read_rows(0, "--records", "--format=jsonl") == answers["records"]
+    assert shard.read_statuses() == statuses
+
+
 @pytest.mark.parametrize("shard", ["release-0.4.0"], indirect=True)
 def test_backdated_customer_is_billed_from_the_run(shard, tmp_path):
     answers = start_and_compact(shard)
