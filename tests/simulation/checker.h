@@ -33,6 +33,7 @@ class Checker {
   void check_merged_flows(uint16_t shard, std::span<const collector::MergedEpoch> epochs);
   void check_saved_records();
 
+  const Traffic& get_traffic() const { return traffic_; }
   bool has_clock_stepped() const { return has_clock_stepped_; }
   bool is_saved(const ObjectId& id) const { return saved_ids_.contains(id); }
   bool has_report(Epoch epoch) const { return first_report_us_.contains(epoch); }

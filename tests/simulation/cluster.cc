@@ -78,6 +78,11 @@ void intercept_message(Cluster& cluster, NodeId destination, Message& message) {
     for (pb::VersionRanges& version : *assignment.mutable_versions()) version.set_grant_from_us(1);
     message = make_message(message.channel, assignment);
   }
+  if (cluster.bug == InjectedBug::kOverlappingGrants) {
+    for (pb::VersionRanges& version : *assignment.mutable_versions())
+      version.clear_ungranted_ranges();
+    message = make_message(message.channel, assignment);
+  }
   if (cluster.bug != InjectedBug::kOverlappingRanges || destination.index != 0) return;
   for (pb::VersionRanges& version : *assignment.mutable_versions()) {
     std::vector<ContextRanges> contexts = decode_range_table(0, version.ranges());

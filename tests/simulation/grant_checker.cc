@@ -71,6 +71,39 @@ void GrantChecker::check_record(const FlowRecord& record,
   checker_.increment_counter("granted_record");
   if (info.grant_from_us() == 0 || last_us < info.grant_from_us())
     add_violation("but it ended before the grant begins");
+  if (is_for_next_key) return;
+  FlowHasher hasher(hash_keys.at(manifest.hash_key_id()));
+  if (has_only_overlapping_routes(record, *entry->second, hasher.hash_key(record.key).position))
+    add_violation("which has a second owner on the flow's earlier route");
+}
+
+bool GrantChecker::has_only_overlapping_routes(const FlowRecord& record, const Version& version,
+                                               uint32_t position) const {
+  const Traffic& traffic = checker_.get_traffic();
+  const size_t next_state = version.get_info().link_event_count() + 1;
+  const int64_t planned_end_us = next_state < traffic.get_states().size()
+                                     ? traffic.get_states()[next_state].begin_us
+                                     : INT64_MAX;
+  bool has_packet = false;
+  for (const TruePacket& packet : traffic.get_flows()[get_flow_id(record.key)].packets) {
+    if (packet.time_us > version.get_info().commit_us()) continue;
+    if (packet.path == nullptr) return false;
+    size_t owner_count = 0;
+    bool passes_context = false;
+    for (size_t hop = 0; hop < packet.path->size(); ++hop) {
+      const Context context = collector::RoutedPath{*packet.path}.get_context(hop);
+      if (!is_router(context.router)) continue;
+      passes_context |= context == record.context;
+      const auto contexts = decode_range_table(context.router, version.get_table(context.router));
+      const auto entry = std::ranges::find(contexts, context, &ContextRanges::context);
+      owner_count += entry != contexts.end() && contains_hash(entry->ranges, position);
+    }
+    if (!passes_context) continue;
+    if (owner_count < 2 || packet.time_us >= planned_end_us || !traffic.has_shortest_path(packet))
+      return false;
+    has_packet = true;
+  }
+  return has_packet;
 }
 
 }  // namespace flowstitch::simulation

@@ -22,6 +22,10 @@ class GrantChecker {
  private:
   void check_record(const FlowRecord& record, const std::map<uint32_t, HashKey>& hash_keys,
                     const pb::Manifest& manifest);
+  // Whether every packet of the record took an earlier route on which `version` has two owners for
+  // the hash `position`.
+  bool has_only_overlapping_routes(const FlowRecord& record, const Version& version,
+                                   uint32_t position) const;
 
   Checker& checker_;
   std::map<uint32_t, VersionPointer> versions_;  // Also by their next_key_version.

@@ -66,6 +66,7 @@ enum class InjectedBug {
   kNarrowCuts,           // Routers learn of no moved range of a partial fence.
   kWideCuts,             // They learn that those contexts have lost all hashes.
   kEarlyGrants,          // Routers grant the whole epoch, whatever a version states.
+  kOverlappingGrants,    // Routers also grant the ranges that overlap on an earlier route.
   kAuditedStandby,       // Audit lists name every flow in the table as recorded.
   kHiddenFloods,         // Manifests omit their flood prefixes.
   kMisnamedFloods,       // They name other addresses.

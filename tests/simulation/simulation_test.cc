@@ -166,6 +166,7 @@ TEST_F(SimulationTest, EachCheckerDetectsAnInjectedBug) {
 TEST_F(SimulationTest, EachGrantCheckerDetectsAnInjectedBug) {
   EXPECT_TRUE(is_detected(InjectedBug::kOverlappingRanges, Property::kGrantedRecords));
   EXPECT_TRUE(is_detected(InjectedBug::kEarlyGrants, Property::kGrantedRecords));
+  EXPECT_TRUE(is_detected(InjectedBug::kOverlappingGrants, Property::kGrantedRecords));
   EXPECT_TRUE(is_detected(InjectedBug::kAuditedStandby, Property::kAuditedRecords));
 }
 

@@ -131,6 +131,8 @@ pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterI
     ranges.set_grant_from_us(version->get_info().grant_from_us());
     if (version->get_number() > acknowledged_version) {
       *ranges.mutable_ranges() = version->get_table(router);
+      if (router < version->tables.ungranted_tables_size())
+        *ranges.mutable_ungranted_ranges() = version->tables.ungranted_tables(router);
     }
   }
   *assignment.mutable_hash_keys() = versions.back()->get_info().hash_keys();

@@ -101,7 +101,7 @@ class TableForecaster {
     const auto lacks_all = [this](const TableState& table) {
       return table.lacks_holdings && is_open(table);
     };
-    return std::ranges::any_of(input_.tables, has_any) &&
+    return convert_time(input_.grant_from_us) <= 0 && std::ranges::any_of(input_.tables, has_any) &&
            std::ranges::none_of(input_.tables, lacks_all);
   }
 

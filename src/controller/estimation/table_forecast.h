@@ -55,11 +55,12 @@ struct ForecastInput {
   std::span<const TableState> tables;        // Indexed by RouterId.
   std::span<const TrafficEstimate> traffic;  // Ascending by Context::pack().
   std::span<const VersionMove> moves;        // Of the active versions. The first has no losses.
+  int64_t grant_from_us = 0;                 // No new version can grant earlier standby entries.
 };
 
 // Assumes that rates stay as they are. Forecast::contexts has one entry for each of
 // `input.traffic`. It counts on standby if all routers that have reported in the open epoch state
-// their holdings.
+// their holdings, and a version can grant the whole epoch.
 Forecast forecast_tables(const ForecastInput& input);
 
 }  // namespace flowstitch::controller

@@ -8,6 +8,10 @@
 namespace flowstitch::controller {
 namespace {
 
+// Grants need all routes of the epoch. Each skipped state delays a repair by a pass over all pairs
+// of routers, so a larger burst of link events limits the grants instead.
+constexpr size_t kMaxSkippedRoutesCount = 8;
+constexpr size_t kMaxSkippedPairCount = 1'000'000;
 constexpr int64_t kEvaluationsPerReportInterval = 2;
 constexpr int64_t kFeedTimeoutUs = 2 * kSecondUs;
 constexpr uint32_t kMaxReportedVersion = INT32_MAX;  // Leaves room for later numbers.
@@ -139,7 +143,16 @@ void Controller::apply_topology(const pb::TopologyUpdate& update) {
   feed_position_ = position;
   // A feed that starts with the known links needs no new version.
   if (update.event_count() == 0 && topology == routes_->topology) return;
-  routes_ = std::make_shared<Routes>(Routes{std::move(topology), update});
+  Routes routes{std::move(topology), update};
+  const size_t router_count = config_.get_router_count();
+  const size_t max_count =
+      std::min(kMaxSkippedRoutesCount, kMaxSkippedPairCount / (router_count * router_count));
+  if (has_newer_routes_ && routes_->skipped_routes.size() < max_count) {
+    routes.skipped_routes = routes_->skipped_routes;
+    routes.skipped_routes.push_back(
+        std::make_shared<Routes>(Routes{routes_->topology, routes_->update}));
+  }
+  routes_ = std::make_shared<Routes>(std::move(routes));
   has_newer_routes_ = true;
 }
 

@@ -415,7 +415,8 @@ std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& 
                               ? timing.get_end_us(timing.get_epoch(proposal.request.now_us))
                               : choose_cutover_us(now_us);
   info.set_cutover_us(std::max(earliest_cutover_us, last_result_.move_cause ? move_us : 0));
-  info.set_grant_from_us(choose_grant_from_us(config_, get_newest_info(), info));
+  info.set_grant_from_us(
+      choose_grant_from_us(config_, get_newest_info(), info, last_result_.earliest_grant_us));
   info.set_min_coverage(evaluation.min_coverage);
   info.set_total_coverage(evaluation.total_coverage);
   info.set_peak_utilization(evaluation.peak_utilization);

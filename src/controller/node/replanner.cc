@@ -45,6 +45,15 @@ constexpr double kMinCoverageNoise = 0.01;
 constexpr double kMaxRecentLossShare = 0.5;
 // Up to this peak utilization, neither the moves nor the headroom of a plan justify keeping a gap.
 constexpr double kAmpleUtilization = 0.7;
+// Bounds the memory and the time for the removed paths of one epoch.
+constexpr size_t kMaxFormerChangeCount = 48;
+
+// Whether no other routes lie between the two. A feed that starts with the known links causes no
+// change before its first event.
+bool is_next_event(const pb::TopologyUpdate& previous, const pb::TopologyUpdate& next) {
+  return next.event_count() ==
+         (previous.incarnation() == next.incarnation() ? previous.event_count() : 0) + 1;
+}
 
 // The active versions that move ranges although no link event has forced them to.
 size_t count_optional_moves(const PlanRequest& request) {
@@ -105,17 +114,42 @@ Replanner::Replanner(const ControllerConfig& config, DeadlineFactory start_deadl
 
 void Replanner::add_observations(int64_t now_us, const RoutesPointer& routes,
                                  std::span<const LoadSample> samples) {
-  if (!routes_) change_routes(routes);
+  forget_former_paths(now_us);
+  if (!routes_) change_routes(now_us, routes);
   for (const auto& [router, incarnation, load] : samples) {
     estimator_.add_load(router, incarnation, load);
     if (!traffic_start_us_ && !load.hops().empty()) traffic_start_us_ = now_us;
     tables_[router] = read_table_state(load);
   }
-  if (routes != routes_) change_routes(routes);
+  if (routes == routes_) return;
+  if (config_.uses_standby) {
+    for (const RoutesPointer& skipped : routes->skipped_routes) change_routes(now_us, skipped);
+  }
+  change_routes(now_us, routes);
 }
 
-void Replanner::change_routes(const RoutesPointer& routes) {
-  const bool is_first = std::exchange(routes_, routes) == nullptr;
+// Keeps those that a grant for the open epoch can reach.
+void Replanner::forget_former_paths(int64_t now_us) {
+  const Timing& timing = config_.timing;
+  const int64_t latest_us = now_us + timing.epoch_us;  // Later times precede a clock step.
+  if (routes_known_since_us_ > latest_us) routes_known_since_us_ = now_us;
+  former_paths_.keep_changes(
+      std::max(timing.get_start_us(timing.get_epoch(now_us)) - timing.get_guard_us(),
+               routes_known_since_us_),
+      latest_us);
+}
+
+void Replanner::change_routes(int64_t now_us, const RoutesPointer& routes) {
+  const bool is_first = routes_ == nullptr;
+  std::optional<ContextGraph> former_graph;
+  if (is_first || !is_next_event(routes_->update, routes->update) ||
+      former_paths_.get_change_count() >= kMaxFormerChangeCount) {
+    routes_known_since_us_ = now_us + config_.timing.get_guard_us();
+    former_paths_ = {};
+  } else if (config_.uses_standby && !config_.planner.allow_overlap) {
+    former_graph = planner_.get_graph();
+  }
+  routes_ = routes;
   is_target_outdated_ = true;
   const std::vector<ContextLoad> before =
       is_first ? std::vector<ContextLoad>() : planner_.list_model_loads();
@@ -125,6 +159,7 @@ void Replanner::change_routes(const RoutesPointer& routes) {
   remove_excess_links(known, topology_);
   has_unplanned_links_ |= topology_.links.size() > known.links.size();
   planner_.set_topology(topology_);
+  if (former_graph) former_paths_.add_route_change(*former_graph, planner_.get_graph(), now_us);
   const std::vector<ContextLoad> after = planner_.list_model_loads();
   if (is_first) return estimator_.set_prior(after);
   estimator_.apply_route_change(before, after);
@@ -182,8 +217,10 @@ Forecast Replanner::make_forecast(const PlanRequest& request,
   if (is_for_boundary) {
     forecast = make_steady_forecast(make_network(request, traffic));
   } else {
+    const int64_t grant_from_us =
+        std::max(routes_known_since_us_, request.versions.back()->get_info().grant_from_us());
     forecast = forecast_tables({config_.timing, request.now_us, request.delivery_us, tables_,
-                                traffic, held_ranges_.get_moves()});
+                                traffic, held_ranges_.get_moves(), grant_from_us});
     forecast.extra_record_cost = is_overloaded ? kOverloadExtraRecordCost : kExtraRecordCost;
     forecast.worst_path_weight = kOpenWorstPathWeight;
   }
@@ -451,6 +488,13 @@ void Replanner::set_tables(const RangeAssignment& assignment, PlanResult& result
         fences_->list_unreplaced_routers(assignment, result.evaluation.min_coverage, topology_);
   }
   *tables.mutable_routes() = routes_->update;
+  result.earliest_grant_us = routes_known_since_us_;
+  const RangeAssignment overlaps =
+      former_paths_.find_overlaps(assignment, planner_.get_graph().get_threads());
+  if (!overlaps.empty()) {
+    *tables.mutable_ungranted_tables() =
+        std::move(*encode_assignment(overlaps, config_.get_router_count()).mutable_routers());
+  }
   result.compressed_tables = compress_tables(tables, config_.planner.thread_count);
   result.tables = std::move(tables);
 }

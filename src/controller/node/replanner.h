@@ -13,6 +13,7 @@
 #include "controller/node/solve_schedule.h"
 #include "controller/node/solve_trigger.h"
 #include "controller/node/version_cause.h"
+#include "controller/planner/former_paths.h"
 #include "controller/planner/online_planner.h"
 
 namespace flowstitch::controller {
@@ -27,6 +28,8 @@ struct LoadSample {
 struct Routes {
   Topology topology;
   pb::TopologyUpdate update;  // Empty for the deployment's initial topology.
+  // The preceding routes that no request has had, in their order. Empty if they were too many.
+  std::vector<std::shared_ptr<const Routes>> skipped_routes;
 };
 
 using RoutesPointer = std::shared_ptr<const Routes>;
@@ -62,6 +65,7 @@ struct PlanResult {
   bool has_deferred_search = false;          // The next request should follow at once.
   std::vector<RouterId> unreplaced_routers;  // As in VersionInfo.
   bool rejects_candidates = false;  // Their fences would gain too little. `tables` is then absent.
+  int64_t earliest_grant_us = 0;    // The routes before this time are not all known.
 };
 
 class Replanner {
@@ -78,7 +82,8 @@ class Replanner {
   PlanResult update_plan(const PlanRequest& request);
 
  private:
-  void change_routes(const RoutesPointer& routes);
+  void change_routes(int64_t now_us, const RoutesPointer& routes);
+  void forget_former_paths(int64_t now_us);
   void add_observed_links(std::span<const TrafficEstimate> traffic);
   PlanInput make_network(const PlanRequest& request,
                          std::span<const TrafficEstimate> traffic) const;
@@ -112,6 +117,8 @@ class Replanner {
 
   RoutesPointer routes_;
   Topology topology_;  // Every link that was ever named or observed. Only those of routes_ are up.
+  FormerPaths former_paths_;  // Of the open epoch, from routes_known_since_us_.
+  int64_t routes_known_since_us_ = 0;
   bool has_unplanned_links_ = false;
   size_t observed_context_count_ = 0;
   int64_t last_fit_us_ = 0;    // Of the traffic matrix.

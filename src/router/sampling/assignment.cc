@@ -8,16 +8,18 @@
 namespace flowstitch::router {
 namespace {
 
+RangesByHops decode_ranges(const pb::RangeTable& table) {
+  RangesByHops result;
+  for (auto& [context, ranges] : decode_range_table(kNoRouter, table))
+    result[pack_hops(context.previous, context.next)] = normalize_ranges(std::move(ranges));
+  return result;
+}
+
 RouterVersionPointer decode_version(const pb::VersionRanges& message) {
-  RouterVersion version{message.version(),
-                        message.cutover_us(),
-                        {},
-                        message.next_key_version(),
-                        message.grant_from_us()};
-  for (auto& [context, ranges] : decode_range_table(kNoRouter, message.ranges())) {
-    version.ranges[pack_hops(context.previous, context.next)] = normalize_ranges(std::move(ranges));
-  }
-  return std::make_shared<const RouterVersion>(std::move(version));
+  return std::make_shared<const RouterVersion>(
+      RouterVersion{message.version(), message.cutover_us(), decode_ranges(message.ranges()),
+                    message.next_key_version(), message.grant_from_us(),
+                    decode_ranges(message.ungranted_ranges())});
 }
 
 // The keys in use come first, because the file may since have got another key with the same id.
@@ -108,6 +110,8 @@ pb::Assignment encode_assignment(const RouterAssignment& assignment) {
     ranges.set_next_key_version(version->next_key_version);
     ranges.set_grant_from_us(version->grant_from_us);
     *ranges.mutable_ranges() = encode_ranges(version->ranges);
+    if (!version->ungranted_ranges.empty())
+      *ranges.mutable_ungranted_ranges() = encode_ranges(version->ungranted_ranges);
   }
   *message.mutable_hash_keys() = encode_hash_keys(assignment);
   return message;

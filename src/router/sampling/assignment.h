@@ -26,6 +26,7 @@ struct RouterVersion {
   RangesByHops ranges;
   uint32_t next_key_version = 0;  // The number of these ranges under the next hash key, if any.
   int64_t grant_from_us = 0;      // See VersionRanges in control.proto.
+  RangesByHops ungranted_ranges;
 };
 
 using RouterVersionPointer = std::shared_ptr<const RouterVersion>;

@@ -76,15 +76,18 @@ std::vector<StandbyGrant> ClaimLedger::apply_assignment(const RouterAssignment& 
 }
 
 void ClaimLedger::add_claim(const RouterVersionPointer& version, int64_t now_us) {
-  if (RangesByHops granted = intersect_context_ranges(standby_ranges_, version->ranges);
-      !granted.empty()) {
-    const int64_t since_us = held_since_us_.value_or(now_us);
-    const int64_t begin_us =
-        version->grant_from_us == 0 ? now_us : std::clamp(version->grant_from_us, since_us, now_us);
+  const int64_t since_us = held_since_us_.value_or(now_us);
+  const auto grant_ranges = [&](const RangesByHops& ranges, int64_t begin_us) {
+    RangesByHops granted = intersect_context_ranges(standby_ranges_, ranges);
+    if (granted.empty()) return;
     standby_ranges_ = subtract_context_ranges(standby_ranges_, granted);
     if (begin_us > since_us) held_ranges_ = subtract_context_ranges(held_ranges_, granted);
     grants_.push_back({version->number, std::move(granted), begin_us, now_us});
-  }
+  };
+  grant_ranges(intersect_context_ranges(version->ungranted_ranges, version->ranges), now_us);
+  grant_ranges(version->ranges, version->grant_from_us == 0
+                                    ? now_us
+                                    : std::min(std::max(version->grant_from_us, since_us), now_us));
   if (version->grant_from_us != 0 && !evicted_ranges_.empty()) {
     RangesByHops regained = intersect_context_ranges(
         evicted_ranges_, subtract_context_ranges(version->ranges, claims_.back().version->ranges));

@@ -21,12 +21,12 @@ class StandbyForecastTest : public testing::Test {
     append_held_slices({{0, kHashSpaceSize / 4}}, load_);
   }
 
-  Forecast forecast_with(const pb::RouterLoad& second_load) const {
+  Forecast forecast_with(const pb::RouterLoad& second_load, int64_t grant_from_us = 0) const {
     const std::array tables = {read_table_state(load_), read_table_state(second_load)};
     const std::array traffic = {TrafficEstimate{{kNoRouter, 0, 2}, 6000},
                                 TrafficEstimate{{kNoRouter, 1, 2}, 6000}};
     return forecast_tables(
-        {{.epoch_us = 60 * kSecondUs}, kNowUs, 10 * kSecondUs, tables, traffic, {}});
+        {{.epoch_us = 60 * kSecondUs}, kNowUs, 10 * kSecondUs, tables, traffic, {}, grant_from_us});
   }
 
   pb::RouterLoad load_;
@@ -40,6 +40,11 @@ TEST_F(StandbyForecastTest, ChargesEachSliceForTheWholeEpochAndAnUnheldOneLacksT
   EXPECT_NEAR(forecast.holdings[0].past_count, 3500, 50);  // The mean delivery takes 5 s.
   const SliceMask half = SliceMask::make_interval(0, kSliceCount / 2);
   EXPECT_EQ(forecast.holdings[0].compute_unheld_width(half, {}), 0.25);
+}
+
+TEST_F(StandbyForecastTest, CountsOnStandbyOnlyIfAVersionCanGrantTheWholeEpoch) {
+  EXPECT_FALSE(forecast_with(load_, 600 * kSecondUs).holdings.empty());
+  EXPECT_TRUE(forecast_with(load_, 601 * kSecondUs).holdings.empty());
 }
 
 TEST_F(StandbyForecastTest, CountsOnNoStandbyWhileARouterReportsNoneOrMalformedHoldings) {

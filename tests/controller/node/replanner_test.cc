@@ -71,6 +71,36 @@ TEST(Replanner, NewLeaderRepeatsNoDecisionForTheBoundary) {
   EXPECT_TRUE(replanner.update_plan(request).is_for_boundary);
 }
 
+// The events 1 to 3 arrive at once, and the replanner gets those from `first_known_event` on.
+int64_t get_earliest_grant_after_burst(int64_t burst_us, uint64_t first_known_event) {
+  TestNetwork network = make_network({.site_count = 6, .chord_count = 3}, 2);
+  const size_t router_count = network.topology.get_router_count();
+  const ControllerConfig config{.topology = network.topology,
+                                .record_budgets = std::vector<uint32_t>(router_count, 1'000'000),
+                                .edge_routers = list_edge_routers(network.demands)};
+  Replanner replanner(config, {});
+  replanner.add_observations(0, std::make_shared<const Routes>(Routes{config.topology}), {});
+  Routes routes;
+  for (uint64_t event = 1; event <= 3; ++event) {
+    if (event > first_known_event) {
+      routes.skipped_routes.push_back(
+          std::make_shared<const Routes>(Routes{routes.topology, routes.update}));
+    }
+    routes.topology = fail_link(network, event).topology;
+    routes.update.set_event_count(event);
+  }
+  replanner.add_observations(burst_us, std::make_shared<const Routes>(routes), {});
+  return replanner
+      .update_plan({.now_us = burst_us, .modes = std::vector(router_count, RouterMode::kActive)})
+      .earliest_grant_us;
+}
+
+TEST(Replanner, GrantsAcrossABurstOfLinkEventsOnlyIfItKnowsAllRoutes) {
+  constexpr int64_t kBurstUs = 630 * kSecondUs;
+  EXPECT_LT(get_earliest_grant_after_burst(kBurstUs, /*first_known_event=*/1), 60 * kSecondUs);
+  EXPECT_GE(get_earliest_grant_after_burst(kBurstUs, /*first_known_event=*/2), kBurstUs);
+}
+
 // Both plans are lossless and load the tables equally, so the level plan saves nothing by itself.
 bool is_lossless_plan_replaced_at_boundary(bool is_pattern_plan) {
   const TestNetwork network = make_network({.site_count = 6, .chord_count = 1}, 2);

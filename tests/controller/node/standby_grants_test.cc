@@ -13,7 +13,7 @@ class StandbyGrantsTest : public testing::Test {
     info_.set_version(info_.version() + 1);
     info_.set_commit_us(commit_seconds * kSecondUs);
     info_.set_cutover_us(cutover_seconds * kSecondUs);
-    info_.set_grant_from_us(choose_grant_from_us(config_, previous_, info_));
+    info_.set_grant_from_us(choose_grant_from_us(config_, previous_, info_, earliest_grant_us_));
     previous_ = info_;
     return info_.grant_from_us() / kSecondUs;
   }
@@ -21,6 +21,7 @@ class StandbyGrantsTest : public testing::Test {
   ControllerConfig config_{.timing = {.epoch_us = 60 * kSecondUs}};
   pb::VersionInfo previous_;
   pb::VersionInfo info_;
+  int64_t earliest_grant_us_ = 0;
 };
 
 TEST_F(StandbyGrantsTest, ARepairGrantsItsEpochAndAPlanForTheBoundaryOnlyTheNextOne) {
@@ -39,6 +40,12 @@ TEST_F(StandbyGrantsTest, NoVersionGrantsAFencedShareForTheTimeBeforeItsCutover)
   EXPECT_EQ(publish_version(670, 675), 660);
   info_.set_takeover_versions(0, info_.version() + 1);
   EXPECT_EQ(publish_version(680, 685), 685);
+}
+
+TEST_F(StandbyGrantsTest, NoVersionGrantsTheTimeOfUnknownRoutes) {
+  earliest_grant_us_ = 610 * kSecondUs;
+  EXPECT_EQ(publish_version(620, 625), 610);
+  EXPECT_EQ(publish_version(670, 675), 660);
 }
 
 TEST_F(StandbyGrantsTest, IgnoresAPredecessorWhoseClockWasFarAhead) {

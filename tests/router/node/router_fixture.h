@@ -72,6 +72,7 @@ class RouterTest : public testing::Test, public Transport {
     int64_t cutover_ms = 0;
     uint32_t next_key_version = 0;
     int64_t grant_from_ms = 0;
+    HashRanges ungranted_ranges;
   };
 
   RouterTest() {
@@ -133,6 +134,8 @@ class RouterTest : public testing::Test, public Transport {
       std::vector<ContextRanges> contexts = {{unpack_hops(0, kTestHops), version.ranges}};
       if (owns_local_flows_) contexts.push_back({{.router = 0}, get_all_hashes()});
       *message.mutable_ranges() = encode_range_table(contexts);
+      contexts = {{unpack_hops(0, kTestHops), version.ungranted_ranges}};
+      *message.mutable_ungranted_ranges() = encode_range_table(contexts);
     }
     router_->handle_message(time_ms * kMillisecondUs, {role, 0},
                             make_message(Channel::kControl, assignment));

@@ -123,6 +123,19 @@ TEST_F(StandbyTest, AGrantLeavesOutTheFlowsThatEndedBeforeItsBeginning) {
   EXPECT_EQ(get_ranges_claimed_at(5500), make_eighths(0, 3));
 }
 
+TEST_F(StandbyTest, AnUngrantedRangeBeginsAtTheReceiptOfItsVersion) {
+  start_recording(1000);
+  Version version = make_version(2, make_eighths(0, 4));
+  version.ungranted_ranges = make_eighths(1, 3);
+  send_versions(6000, {version});
+  run_tick(8000);
+  EXPECT_EQ(list_exported_flows(1), list_flows(make_eighths(0, 2)));
+  EXPECT_EQ(list_exported_flows(2), list_flows(make_eighths(3, 4)));
+  EXPECT_EQ(get_ranges_claimed_at(5999), unite_ranges(make_eighths(0, 2), make_eighths(3, 4)));
+  EXPECT_EQ(get_ranges_claimed_at(6000), make_eighths(0, 4));
+  expect_audit_of_exported_flows();
+}
+
 TEST_F(StandbyTest, AVersionForTheBoundaryGrantsNothingOfTheOpenEpoch) {
   start_recording(1000);
   Version next = make_version(2, make_eighths(2, 4), 8000);
