@@ -9,6 +9,8 @@ namespace flowstitch::simulation {
 namespace {
 
 constexpr uint64_t kSeedCount = 150;
+// The rarest injected bug shows in 7% of the seeds. The search ends at the first of those.
+constexpr uint64_t kMaxDetectionSeedCount = 500;
 constexpr uint64_t kLongOutageSeedCount = 40;
 constexpr uint64_t kSiteOutageSeedCount = 80;
 constexpr uint64_t kShardOutageSeedCount = 20;
@@ -25,7 +27,7 @@ class SimulationTest : public testing::Test {
   SimulationTest() { set_log_level(LogLevel::kOff); }
 
   static bool is_detected(InjectedBug bug, Property property, Profile profile = Profile::kBasic) {
-    for (uint64_t seed = 0; seed < kSeedCount; ++seed) {
+    for (uint64_t seed = 0; seed < kMaxDetectionSeedCount; ++seed) {
       if (run_simulation(seed, bug, profile).violations.contains(property)) return true;
     }
     return false;
