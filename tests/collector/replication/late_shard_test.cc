@@ -148,9 +148,8 @@ TEST_F(LateShardTest, BatchThatAnUninformedReplicaHoldsIsNotSplit) {
 }
 
 TEST_F(LateShardTest, ReplicaThatWasCutOffBeforeTheEpochStoresNothing) {
-  now_us_ -= kTiming.epoch_us;
-  start_all_replicas();
-  run_for(kSecondUs);
+  start_three_epochs_earlier();
+  run_for(2 * kTiming.epoch_us + kSecondUs);
   isolate_node(get_collector(2));
   add_shard(kEpoch, {0, 1});
   run_for(kTiming.get_start_us(kEpoch) - now_us_);
