@@ -15,6 +15,7 @@ constexpr size_t kMaxServerQueueBytes = 2 * kMaxMessageBytes;
 // Linux limits a connection's send buffer to 4 MiB, which allows about 25 MB/s at 80 ms.
 constexpr size_t kMaxCopyConnectionCount = 7;
 constexpr size_t kCongestedQueueBytes = size_t{1} << 20;
+constexpr int kMaxAcceptsPerTurn = 256;
 constexpr uint16_t kMaxFeedCount = 1024;  // A further feed replaces the last one.
 
 asio::ssl::context create_tls_context(const TlsFiles& files) {
@@ -231,8 +232,21 @@ void TlsTransport::accept_connection(const std::weak_ptr<asio::ip::tcp::acceptor
           return;
         }
         create_connection(std::move(socket))->start_server();
+        if (const auto listener = weak_acceptor.lock()) accept_queued_connections(*listener);
         accept_connection(weak_acceptor);
       });
+}
+
+// After a restart, all routers connect at once. One connection per turn of the event loop would
+// make the last ones wait for all messages of the first ones.
+void TlsTransport::accept_queued_connections(asio::ip::tcp::acceptor& acceptor) {
+  ErrorCode error;
+  acceptor.non_blocking(true, error);
+  for (int count = 0; !error && count < kMaxAcceptsPerTurn; ++count) {
+    asio::ip::tcp::socket socket =
+        acceptor.accept(threads_.select_executor().value_or(get_executor()), error);
+    if (!error) create_connection(std::move(socket))->start_server();
+  }
 }
 
 }  // namespace flowstitch

@@ -57,6 +57,7 @@ class TlsTransport final : public Transport, private ConnectionObserver {
   void start_listening(const Address& address);
   Connection& select_copy_connection(NodeId destination, Peer& peer);
   void accept_connection(const std::weak_ptr<asio::ip::tcp::acceptor>& weak_acceptor);
+  void accept_queued_connections(asio::ip::tcp::acceptor& acceptor);
 
   asio::io_context& io_context_;
   ConnectionThreads& threads_;
