@@ -140,6 +140,7 @@ void Replica::request_content(int64_t now_us, NodeId writer, const ObjectId& id,
 
 // A batch may have been copied from a peer since its offer.
 void Replica::grant_credits(int64_t now_us) {
+  credits_.update_close(now_us, timing_);
   while (const auto id = credits_.grant_next_offer(now_us, writer_.get_free_bytes(now_us))) {
     const NodeId router{Role::kRouter, id->source};
     if (writer_.is_present(*id)) {

@@ -1,6 +1,7 @@
 #include "collector/replication/upload_credits.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace flowstitch::collector {
 namespace {
@@ -9,6 +10,7 @@ constexpr int64_t kTransferSampleCount = 16;  // Of the moving average.
 constexpr int64_t kTimeoutTransferFactor = 3;
 constexpr int64_t kMaxTimeoutFactor = 8;  // Relative to min_timeout_us, as is the next one.
 constexpr int64_t kMaxSuspensionFactor = 16;
+constexpr int64_t kMaxCloseMarginUs = 5 * kSecondUs;
 
 }  // namespace
 
@@ -24,6 +26,7 @@ void UploadCredits::add_offer(const ObjectId& id, uint32_t size) {
 }
 
 void UploadCredits::add_content(int64_t now_us, const ObjectId& id) {
+  if (id.epoch == closing_epoch_) closing_content_us_ = now_us;
   const auto entry = routers_.find(id.source);
   if (entry == routers_.end()) return;
   Router& router = entry->second;
@@ -53,6 +56,18 @@ void UploadCredits::remove_offer(const ObjectId& id) {
   update_position(id.source);
 }
 
+// A close begins one margin before the epoch's end, so that the work for earlier credits ends in
+// time. It lasts until one margin after the end and after the last upload, for the report.
+void UploadCredits::update_close(int64_t now_us, const Timing& timing) {
+  const int64_t margin_us = std::min(timing.epoch_us / 4, kMaxCloseMarginUs);
+  const Epoch epoch = timing.get_epoch(now_us + margin_us) - 1;
+  const int64_t end_us = timing.get_end_us(epoch);
+  const bool is_closing = now_us < std::min(std::max(end_us, closing_content_us_) + margin_us,
+                                            end_us + timing.epoch_us / 2);
+  const auto closing_epoch = is_closing ? std::optional(epoch) : std::nullopt;
+  if (std::exchange(closing_epoch_, closing_epoch) != closing_epoch) granted_backlog_bytes_ = 0;
+}
+
 std::optional<ObjectId> UploadCredits::grant_next_offer(int64_t now_us, uint64_t max_bytes) {
   for (; !arrivals_.empty() && now_us - arrivals_.front().first > kRateIntervalUs;
        arrivals_.pop_front()) {
@@ -64,6 +79,8 @@ std::optional<ObjectId> UploadCredits::grant_next_offer(int64_t now_us, uint64_t
   }
   Router& router = routers_.at(std::get<uint16_t>(*ready_routers_.begin()));
   const auto [id, size] = *router.offers.begin();
+  if (awaits_close(id.epoch)) return std::nullopt;
+  if (is_backlog(id.epoch)) granted_backlog_bytes_ += size;
   router.offers.erase(id);
   router.expired_grants_us.erase(id);
   router.credits[id] = {size, now_us};
@@ -107,7 +124,7 @@ bool UploadCredits::is_expected_soon(const ObjectId& id) const {
   if (is_granted(id)) return true;
   const auto entry = routers_.find(id.source);
   if (entry == routers_.end() || entry->second.suspension_us) return false;
-  return entry->second.offers.contains(id) &&
+  return entry->second.offers.contains(id) && !awaits_close(id.epoch) &&
          (ready_routers_.empty() ||
           std::get<int64_t>(*ready_routers_.begin()) >= -static_cast<int64_t>(id.epoch));
 }

@@ -21,6 +21,8 @@ class UploadCredits {
   static constexpr uint64_t kMinWindowBytes = uint64_t{48} << 20;
   static constexpr int64_t kRateIntervalUs = 300 * kMillisecondUs;
   static constexpr uint64_t kMaxRouterBytes = uint64_t{4} << 20;  // A socket's send buffer.
+  // Of earlier epochs, during one close. A single late router therefore rarely waits.
+  static constexpr uint64_t kMaxBacklogBytesPerClose = uint64_t{8} << 20;
 
   // A credit is valid for `min_timeout_us`, or longer if transfers are slow.
   explicit UploadCredits(int64_t min_timeout_us) : min_timeout_us_(min_timeout_us) {}
@@ -31,6 +33,10 @@ class UploadCredits {
   void add_content(int64_t now_us, const ObjectId& id);
   void remove_offer(const ObjectId& id);
 
+  // While an epoch closes, the earlier ones get few credits. Their decryption, writes and merges
+  // would delay its report, even with its own batches first.
+  void update_close(int64_t now_us, const Timing& timing);
+
   // Grants one more offer, unless the window is full or `max_bytes` are granted.
   std::optional<ObjectId> grant_next_offer(int64_t now_us, uint64_t max_bytes);
   // Releases the credits that were not used in time. Their routers get no other credit until their
@@ -38,7 +44,7 @@ class UploadCredits {
   void expire_credits(int64_t now_us);
 
   bool is_granted(const ObjectId& id) const;
-  // True if `id` is granted, or waits for no offer of a later epoch.
+  // True if `id` is granted, or waits for neither a close nor an offer of a later epoch.
   bool is_expected_soon(const ObjectId& id) const;
   uint64_t get_waiting_bytes() const { return waiting_bytes_; }
 
@@ -61,6 +67,10 @@ class UploadCredits {
     std::optional<Position> position;  // Its entry in ready_routers_.
   };
 
+  bool is_backlog(Epoch epoch) const { return closing_epoch_ && epoch < *closing_epoch_; }
+  bool awaits_close(Epoch epoch) const {
+    return is_backlog(epoch) && granted_backlog_bytes_ >= kMaxBacklogBytesPerClose;
+  }
   // Must follow each change of the router, and may erase it.
   void update_position(uint16_t router_id);
   void release_credit(Router& router, const ObjectId& id);
@@ -71,7 +81,10 @@ class UploadCredits {
   uint64_t last_sequence_ = 0;
   uint64_t granted_bytes_ = 0;
   uint64_t waiting_bytes_ = 0;
-  int64_t mean_transfer_us_ = 0;                       // From a grant to its content.
+  std::optional<Epoch> closing_epoch_;
+  int64_t closing_content_us_ = 0;      // The last arrival of content for a closing epoch.
+  uint64_t granted_backlog_bytes_ = 0;  // During this close.
+  int64_t mean_transfer_us_ = 0;        // From a grant to its content.
   std::deque<std::pair<int64_t, uint32_t>> arrivals_;  // Times and sizes, within kRateIntervalUs.
   uint64_t arrived_bytes_ = 0;
 };

@@ -50,6 +50,37 @@ TEST_F(UploadCreditsTest, ALaterEpochOvertakesTheBacklog) {
   EXPECT_TRUE(credits_.is_expected_soon(make_id(kEpoch, 500)));
 }
 
+TEST_F(UploadCreditsTest, EachCloseGrantsLittleOfTheBacklog) {
+  constexpr size_t kBacklogBatchCount = UploadCredits::kMaxBacklogBytesPerClose / kBatchBytes;
+  offer_batches(kEpoch - 1, 1000);
+  for (const Epoch epoch : {kEpoch, kEpoch + 1}) {
+    credits_.update_close(kTiming.get_end_us(epoch), kTiming);
+    EXPECT_EQ(grant_offers(0).size(), kBacklogBatchCount);
+    credits_.update_close(kTiming.get_end_us(epoch), kTiming);
+    credits_.add_offer(make_id(epoch, 999), kBatchBytes);
+    EXPECT_EQ(grant_offers(0), std::vector{make_id(epoch, 999)});
+    // A quorum read must copy it from a peer that has it.
+    EXPECT_FALSE(credits_.is_expected_soon(make_id(kEpoch - 1, 500)));
+  }
+  credits_.update_close(kTiming.get_end_us(kEpoch + 1) + kTiming.epoch_us / 4, kTiming);
+  EXPECT_EQ(grant_offers(0).size(), kWindowBatchCount - 2 * (kBacklogBatchCount + 1));
+}
+
+TEST_F(UploadCreditsTest, UploadsProlongACloseToAtMostHalfAnEpoch) {
+  offer_batches(kEpoch - 1, 1000);
+  const int64_t end_us = kTiming.get_end_us(kEpoch);
+  const int64_t step_us = kTiming.epoch_us / 10;
+  int64_t now_us = end_us;
+  credits_.update_close(now_us, kTiming);
+  grant_offers(0);
+  while (grant_offers(0).empty()) {
+    credits_.add_content(now_us, make_id(kEpoch, 999));
+    credits_.update_close(now_us += step_us, kTiming);
+    ASSERT_LT(now_us, end_us + kTiming.epoch_us);
+  }
+  EXPECT_EQ(now_us, end_us + kTiming.epoch_us / 2);
+}
+
 TEST_F(UploadCreditsTest, OneRouterOrAFullWriteQueueLimitsTheGrants) {
   for (uint32_t sequence = 0; sequence < 32; ++sequence) {
     credits_.add_offer(make_id(kEpoch, 0, sequence), kBatchBytes);
@@ -150,6 +181,25 @@ TEST_F(CreditedUploadTest, TheCurrentEpochOvertakesABacklogThatIsInProgress) {
   for (const StoredObject& batch : backlog) EXPECT_EQ(get_result(batch), true);
 }
 
+TEST_F(CreditedUploadTest, ALargeBacklogPausesAroundTheEndOfAnEpoch) {
+  max_pending_bytes_ = StoreOptions().max_pending_bytes;
+  start_all_replicas();
+  const int64_t end_us = kTiming.get_end_us(kTiming.get_epoch(now_us_) + 1);
+  run_for(end_us - kTiming.epoch_us / 5 - now_us_);
+  std::vector<StoredObject> backlog;
+  for (size_t byte_count = 0; byte_count < 2 * UploadCredits::kMaxBacklogBytesPerClose;) {
+    byte_count += backlog.emplace_back(make_batch(kEpoch, backlog.size(), 20'000)).content.size();
+  }
+  upload_objects(backlog);
+  run_for(end_us + kTiming.epoch_us / 5 - now_us_);
+  const StoredObject batch = make_batch(kTiming.get_epoch(end_us) - 1, 0);
+  upload_objects({batch});
+  EXPECT_EQ(get_result(batch), true);
+  EXPECT_LT(results_.size(), backlog.size() * 2 / 3);
+  run_for(kTiming.epoch_us / 2);
+  for (const StoredObject& object : backlog) EXPECT_EQ(get_result(object), true);
+}
+
 TEST_F(CreditedUploadTest, RestartedReplicasLearnTheWaitingOffersAgain) {
   const std::vector<StoredObject> batches = make_batches(kEpoch, 30);
   set_disks_stalled(true);
@@ -235,6 +285,14 @@ TEST_F(CreditedUploadTest, AnEarlyBatchIsSentOnceAndItsManifestWaitsForTheOthers
   run_for(100 * kMillisecondUs);
   EXPECT_EQ(get_result(make_manifest(kEpoch)), true);
   EXPECT_EQ(std::ranges::count(sent_ids_, batches[0].id), kReplicaCount);
+}
+
+TEST_F(CreditedUploadTest, AcknowledgementsOfAnEarlyBatchDoNotCountForOtherContent) {
+  get_uploader().add_early_batch(now_us_, {make_batch(kEpoch, 0)});
+  run_for(100 * kMillisecondUs);
+  upload_objects({make_batch(kEpoch, 0, /*record_count=*/11), make_manifest(kEpoch)});
+  EXPECT_EQ(get_result(make_batch(kEpoch, 0)), false);
+  EXPECT_EQ(get_result(make_manifest(kEpoch)), false);
 }
 
 TEST_F(CreditedUploadTest, TheSpoolKeepsItsMinimumPeriodBeyondItsSize) {
