@@ -14,7 +14,7 @@ from collectors import EPOCH_SECONDS, PROGRAM, REPLICA_COUNT, ApiConnection, rea
 from hunt_history import ROW_HUNTS, HuntHistory, add_hunt_options, open_hunt_history
 from stored_history import evict_cached_pages, read_disk_bytes, wait_until_idle
 
-# All but ingress_routers, which needs the routes of each epoch.
+# All but ingress_routers, which ClickHouse lacks.
 STORED_FIELDS = (
     "epoch,src_addr,dst_addr,src_port,dst_port,protocol,tcp_flags,previous,router,next,version,"
     "packets,bytes,first_us,last_us"

@@ -24,13 +24,14 @@ class HistoryBuilder {
   // A RoutingHistory object of an earlier epoch, which the caller may add, contributes its last
   // state. Without any such object, the only state is the initial topology.
   EpochHistoryPointer build_history(const EpochSnapshot& snapshot);
+  // `links` are those of RoutingState::get_links.
+  RoutingStatePointer get_state(std::vector<Link> links);
 
  private:
   std::string find_incomplete_reason(const std::map<AreaId, AreaTimeline>& timelines) const;
   void add_periods(Epoch epoch, const std::map<AreaId, AreaTimeline>& timelines,
                    EpochHistory& history);
   size_t add_state(std::vector<Link> links, EpochHistory& history);
-  RoutingStatePointer get_state(std::vector<Link> links);
 
   const Timing timing_;
   const Topology initial_topology_;

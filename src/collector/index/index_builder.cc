@@ -68,6 +68,7 @@ void merge_epoch_files(const IndexBuilder& builder, const IndexMetadata& metadat
 }  // namespace
 
 void IndexBuilder::update_epoch(const EpochIdentity& identity, const std::stop_token& stop) const {
+  if (!kind.has_epoch_files) return;
   if (kind.is_derived_from_runs &&
       is_index_current(*this, locate_hour_file(kind, identity.epoch), {&identity, 1}))
     return;

@@ -28,6 +28,7 @@ struct IndexKind {
                          std::string& output) = nullptr;
   // If true, an hour's file is written from its runs and replaces the files of its epochs.
   bool is_derived_from_runs = false;
+  bool has_epoch_files = true;          // False requires is_derived_from_runs.
   const char* obsolete_name = nullptr;  // Of an earlier release's files that these replace.
 };
 

@@ -18,6 +18,7 @@
 #include "collector/merge/overlay_step.h"
 #include "collector/node/misdated_queries.h"
 #include "collector/query/query_routes.h"
+#include "collector/query/route_rollup.h"
 #include "collector/top/top_routes.h"
 #include "common/api/openapi.h"
 #include "common/base/parallel.h"
@@ -62,6 +63,7 @@ std::vector<Step> make_derived_file_steps(const ApiContext& context, MergeServic
                         get_default_run_options()};
   auto builders = make_flow_index_builders(runs);
   builders.push_back(make_traffic_rollup_builder(context.deployment, context.store, read_snapshot));
+  builders.push_back(make_route_rollup_builder(context, read_snapshot));
   return make_index_steps(context.store, runs.timing, is_settled, builders, runs);
 }
 

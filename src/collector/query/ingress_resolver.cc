@@ -14,33 +14,49 @@ constexpr size_t kMaxRememberedThreadCount = 8;
 
 }  // namespace
 
-std::shared_ptr<IngressResolver::EpochRoutes> IngressResolver::get_routes(Epoch epoch) {
-  {
-    const std::lock_guard lock(mutex_);
-    const std::thread::id thread = std::this_thread::get_id();
-    std::erase_if(thread_hours_, [&](const auto& entry) { return entry.first == thread; });
-    thread_hours_.emplace_back(thread, get_hour_begin(epoch));
-    if (thread_hours_.size() > kMaxRememberedThreadCount) thread_hours_.pop_front();
-    if (routes_.contains(epoch)) return routes_.at(epoch);
-  }
-  const auto snapshot = std::make_shared<EpochSnapshot>(EpochSnapshot{
-      .epoch = epoch,
-      .objects = context_.store.read_quorum_objects(epoch, {ObjectKind::kRoutingHistory})});
-  auto routes = std::make_shared<EpochRoutes>();
-  routes->history =
-      context_.history_builder.build_history(*add_earlier_history(context_.store, snapshot));
-  const std::lock_guard lock(mutex_);
-  routes = routes_.emplace(epoch, routes).first->second;
-  std::erase_if(routes_, [&](const auto& entry) {
-    return std::ranges::none_of(thread_hours_, [&](const auto& thread) {
-      return thread.second == get_hour_begin(entry.first);
-    });
+bool IngressResolver::is_confirmed(Epoch epoch) const {
+  return std::ranges::binary_search(confirmed_epochs_, epoch);
+}
+
+// The caller holds mutex_.
+std::shared_ptr<IngressResolver::HourRoutes> IngressResolver::get_hour(Epoch epoch) {
+  const Epoch begin = get_hour_begin(epoch);
+  const std::thread::id thread = std::this_thread::get_id();
+  std::erase_if(thread_hours_, [&](const auto& entry) { return entry.first == thread; });
+  thread_hours_.emplace_back(thread, begin);
+  if (thread_hours_.size() > kMaxRememberedThreadCount) thread_hours_.pop_front();
+  if (hours_.contains(begin)) return hours_.at(begin);
+  std::erase_if(hours_, [&](const auto& entry) {
+    return std::ranges::count(thread_hours_, entry.first,
+                              &std::pair<std::thread::id, Epoch>::second) == 0;
   });
-  return routes;
+  const auto hour = std::make_shared<HourRoutes>();
+  const auto first = std::ranges::lower_bound(confirmed_epochs_, begin);
+  const auto end = std::ranges::lower_bound(confirmed_epochs_, begin + kEpochsPerHour);
+  if (first != end) hour->rollup.emplace(context_, EpochRange{*first, *std::prev(end)});
+  return hours_[begin] = hour;
+}
+
+std::shared_ptr<IngressResolver::EpochRoutes> IngressResolver::get_routes(Epoch epoch) {
+  std::unique_lock lock(mutex_);
+  const std::shared_ptr<HourRoutes> hour = get_hour(epoch);
+  if (hour->epochs.contains(epoch)) return hour->epochs.at(epoch);
+  lock.unlock();
+  auto routes = std::make_shared<EpochRoutes>();
+  if (is_confirmed(epoch)) routes->history = hour->rollup->find_history(epoch);
+  if (!routes->history) {
+    const auto snapshot = std::make_shared<EpochSnapshot>(EpochSnapshot{
+        .epoch = epoch,
+        .objects = context_.store.read_quorum_objects(epoch, {ObjectKind::kRoutingHistory})});
+    routes->history =
+        context_.history_builder.build_history(*add_earlier_history(context_.store, snapshot));
+  }
+  lock.lock();
+  return hour->epochs.emplace(epoch, routes).first->second;
 }
 
 void IngressResolver::check_routes(Epoch epoch, EpochRoutes& routes) const {
-  if (std::ranges::binary_search(confirmed_epochs_, epoch)) return;
+  if (is_confirmed(epoch)) return;
   const EpochSnapshot manifests{
       .epoch = epoch,
       .objects = context_.store.read_quorum_objects(epoch, {ObjectKind::kManifest})};

@@ -8,6 +8,7 @@
 
 #include "collector/api/api_context.h"
 #include "collector/history/counted_routes.h"
+#include "collector/query/route_rollup.h"
 
 namespace flowstitch::collector {
 
@@ -24,7 +25,7 @@ class IngressResolver {
   // UnavailableError.
   std::vector<RouterId> find_ingress_routers(Epoch epoch, const Context& context);
 
-  // Throws UnavailableError.
+  // That of a confirmed epoch may have only EpochHistory::states. Throws UnavailableError.
   EpochHistoryPointer get_history(Epoch epoch) { return get_routes(epoch)->history; }
 
  private:
@@ -34,14 +35,21 @@ class IngressResolver {
     std::optional<CountedRoutes> counted_routes;  // Set if the traffic contradicts the history.
   };
 
+  // The rows of a run interleave its epochs, so the cache keeps the hour that each thread reads.
+  struct HourRoutes {
+    std::optional<RouteRollupReader> rollup;  // For the confirmed epochs, if there are any.
+    std::map<Epoch, std::shared_ptr<EpochRoutes>> epochs;  // Guarded by mutex_.
+  };
+
+  bool is_confirmed(Epoch epoch) const;
+  std::shared_ptr<HourRoutes> get_hour(Epoch epoch);
   std::shared_ptr<EpochRoutes> get_routes(Epoch epoch);
   void check_routes(Epoch epoch, EpochRoutes& routes) const;
 
   const ApiContext& context_;
   const std::vector<Epoch> confirmed_epochs_;
   std::mutex mutex_;
-  // The rows of a run interleave its epochs, so the cache keeps the hour that each thread reads.
-  std::map<Epoch, std::shared_ptr<EpochRoutes>> routes_;
+  std::map<Epoch, std::shared_ptr<HourRoutes>> hours_;          // By their first epochs.
   std::deque<std::pair<std::thread::id, Epoch>> thread_hours_;  // The latest call comes last.
 };
 
