@@ -5,7 +5,7 @@
 #include <exception>
 #include <mutex>
 
-#include "common/api/resumed_rows.h"
+#include "collector/query/resumed_rows.h"
 
 namespace flowstitch::collector {
 
@@ -19,6 +19,8 @@ ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_se
                      limits_.threads,
                      limits_.get_open_epoch_bytes(),
                      /*is_handler_repeatable=*/query.kind == ResultKind::kRows && !query.order,
+                     /*may_end_early=*/query.kind == ResultKind::kRows && !query.order &&
+                         query.limit != kNoLimit,
                      limits_.progress_registry->add_request(request.request_id)},
       shard_request_(std::move(request)),
       query_(std::move(query)),
@@ -62,9 +64,10 @@ uint64_t ClusterScanner::scan_shards(ApiRequest request, const SelectionHandler&
 void ClusterScanner::stream_shards(const SelectionHandler& handle_local_rows,
                                    const RemoteRowHandler& handle_remote_rows) const {
   const auto call_shard = [&](uint16_t shard, const ApiRequest& request, size_t thread_index) {
-    stream_resumed_rows(std::bind_front(std::cref(context_.call_shard), shard), request,
-                        query_.source.kind,
-                        [&](auto rows) { handle_remote_rows(rows, thread_index); });
+    stream_resumed_rows(
+        std::bind_front(std::cref(context_.call_shard), shard), request, query_.source.kind,
+        [&](auto rows) { handle_remote_rows(rows, thread_index); },
+        list_required_addresses(query_.source.filter).value_or(std::vector<AddressRange>()));
   };
   run_on_shards(shard_request_, handle_local_rows, {}, call_shard);
 }

@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "common/api/row_stream.h"
+#include "common/batch/byte_io.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -50,11 +51,19 @@ void ResultWriter::write_start(const std::string& summary_json) {
   unsent_start_ = std::move(start);
 }
 
-void ResultWriter::write_rows(std::span<const FlowRow> rows, size_t thread_index) {
+void ResultWriter::write_rows(std::span<const FlowRow> rows, size_t thread_index,
+                              const SortedSegment* segment) {
   ThreadState& thread = threads_[thread_index];
   if (query_.format == ResultFormat::kBinary) {
     const auto append_frames = uses_shard_frames_ ? append_shard_row_frames : append_row_frames;
+    const bool names_segment = uses_shard_frames_ && segment != nullptr;
+    if (names_segment) {
+      std::string payload;
+      append_value(*segment, payload);
+      append_frame(FrameType::kSegment, payload, thread.buffer);
+    }
     append_frames(rows, query_.source.kind, thread.buffer);
+    if (names_segment) append_frame(FrameType::kSegment, {}, thread.buffer);
   } else {
     for (const FlowRow& row : rows) append_line(row, {}, thread);
   }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "collector/query/request/query.h"
+#include "collector/rows/sorted_segment.h"
 #include "common/api/route.h"
 
 namespace flowstitch::collector {
@@ -23,7 +24,8 @@ class ResultWriter {
   // Sent with the first rows. Until then, a failure lets the client try another replica.
   void write_start(const std::string& summary_json);
   // Threads with different indexes may call these at once.
-  void write_rows(std::span<const FlowRow> rows, size_t thread_index);
+  void write_rows(std::span<const FlowRow> rows, size_t thread_index,
+                  const SortedSegment* segment = nullptr);
   void write_result(const ResultRow& result, size_t thread_index);
   // Takes rows that are formatted already.
   void write_text(std::string text) { flush_buffer(text); }

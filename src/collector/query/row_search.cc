@@ -23,15 +23,17 @@ void stream_rows(const ClusterScanner& scanner, const ThreadRowHandler& handle_r
   const Query& query = scanner.get_query();
   const std::vector<Field> unused_fields = list_unused_fields(query);
   std::atomic<uint64_t> row_count = 0;
-  const auto pass_rows = [&](std::span<const FlowRow> rows, size_t thread_index) {
+  const auto pass_rows = [&](std::span<const FlowRow> rows, size_t thread_index,
+                             const SortedSegment* segment = nullptr) {
     const uint64_t remaining_count =
         query.limit - std::min(query.limit, row_count.fetch_add(rows.size()));
-    handle_rows(rows.first(std::min(rows.size(), remaining_count)), thread_index);
+    handle_rows(rows.first(std::min(rows.size(), remaining_count)), thread_index, segment);
     return rows.size() < remaining_count;
   };
   scanner.stream_shards(
       [&](FieldReader& reader, RowSelection rows, size_t thread_index) {
-        return pass_rows(reader.get_chunk().read_rows(rows, unused_fields), thread_index);
+        RowChunk& chunk = reader.get_chunk();
+        return pass_rows(chunk.read_rows(rows, unused_fields), thread_index, chunk.find_segment());
       },
       pass_rows);
 }

@@ -5,7 +5,9 @@
 
 namespace flowstitch::collector {
 
-using ThreadRowHandler = std::function<void(std::span<const FlowRow> rows, size_t thread_index)>;
+// `segment` is null unless the rows are from a run of the local shard.
+using ThreadRowHandler = std::function<void(std::span<const FlowRow> rows, size_t thread_index,
+                                            const SortedSegment* segment)>;
 
 // Passes up to Query::limit rows to `handle_rows`, on several threads and in no particular order.
 void stream_rows(const ClusterScanner& scanner, const ThreadRowHandler& handle_rows);

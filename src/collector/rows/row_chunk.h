@@ -4,6 +4,7 @@
 #include <optional>
 #include <vector>
 
+#include "collector/rows/sorted_segment.h"
 #include "common/batch/address_dictionary.h"
 #include "common/rows/field.h"
 
@@ -30,6 +31,8 @@ class RowChunk {
   virtual std::optional<uint64_t> find_constant(Field field) const = 0;
   // Null if the layout has no sorted dictionaries.
   virtual const AddressDictionary* find_dictionary(Endpoint endpoint) const = 0;
+  // Null if the chunk belongs to none.
+  virtual const SortedSegment* find_segment() const { return nullptr; }
 
   // Both replace `rows` with the chunk's rows in [begin, end), which spans at most kBlockSize.
   virtual void select_rows(uint32_t begin, uint32_t end, std::vector<uint32_t>& rows) = 0;

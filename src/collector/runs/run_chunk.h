@@ -19,6 +19,9 @@ class RunChunk final : public RowChunk {
     epoch_ = epoch;
   }
 
+  void set_segment(const SortedSegment& segment) { segment_ = segment; }
+
+  const SortedSegment* find_segment() const override { return segment_ ? &*segment_ : nullptr; }
   uint32_t get_row_count() const override { return decoder_.get_row_count(); }
   std::optional<uint64_t> find_constant(Field field) const override {
     return field == Field::kEpoch ? epoch_ : std::nullopt;
@@ -40,6 +43,7 @@ class RunChunk final : public RowChunk {
   const RowKind kind_;
   std::span<const uint32_t> rows_;
   std::optional<Epoch> epoch_;
+  std::optional<SortedSegment> segment_;
   std::vector<FlowRow> flow_rows_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <limits>
 #include <numeric>
 
 #include "collector/runs/run_chunk.h"
@@ -92,6 +93,16 @@ void prefetch_server_ports(const Run& run, const StripeEntry& entry) {
                    entry.port_end - entry.address_end);
 }
 
+std::vector<uint32_t> select_task_blocks(const RowBounds& bounds, const SearchTask& task,
+                                         StripeReader& stripe, const StripeEntry& entry,
+                                         BlockDecoder& decoder) {
+  std::vector<uint32_t> blocks =
+      task.is_by_address ? find_address_blocks(stripe, entry, *bounds.addresses, decoder)
+                         : stripe.list_blocks();
+  return bounds.ports ? select_port_blocks(stripe, std::move(blocks), *bounds.ports, decoder)
+                      : blocks;
+}
+
 // Removes the rows for which `is_kept` is false, without a branch.
 template <typename Predicate>
 void keep_rows(std::vector<uint32_t>& rows, Predicate is_kept) {
@@ -108,10 +119,11 @@ void keep_rows(std::vector<uint32_t>& rows, Predicate is_kept) {
 class RunSearch::TaskRunner {
  public:
   TaskRunner(RunSearch& search, const Run& run, std::span<const Epoch> epochs,
-             const SearchTask& task)
+             const SearchTask& task, bool splits_epochs)
       : search_(search), bounds_(search.bounds_), run_(run), task_(task) {
     if (epochs.size() < run.get_epochs().size()) is_epoch_selected_ = run.mark_epochs(epochs);
     if (epochs.size() == 1) only_epoch_ = epochs[0];
+    if (!splits_epochs && !epochs.empty()) begin_segment(epochs);
   }
 
   void read_stripes(const ChunkHandler& handle_chunk, bool splits_epochs) {
@@ -125,7 +137,7 @@ class RunSearch::TaskRunner {
     for (const StripeEntry& entry : task_.stripes) {
       auto& [stripe, blocks] =
           stripes.emplace_back(StripeReader(run_.get_file(), task_.order, entry), 0);
-      blocks = select_blocks(stripe, entry);
+      blocks = select_task_blocks(bounds_, task_, stripe, entry, *decoder_);
       stripe.prefetch_groups(blocks, groups);
     }
     for (; !stripes.empty(); stripes.pop_front()) {
@@ -156,12 +168,14 @@ class RunSearch::TaskRunner {
     return groups;
   }
 
-  std::vector<uint32_t> select_blocks(StripeReader& stripe, const StripeEntry& entry) {
-    std::vector<uint32_t> blocks =
-        task_.is_by_address ? find_address_blocks(stripe, entry, *bounds_.addresses, *decoder_)
-                            : stripe.list_blocks();
-    return bounds_.ports ? select_port_blocks(stripe, std::move(blocks), *bounds_.ports, *decoder_)
-                         : blocks;
+  void begin_segment(std::span<const Epoch> epochs) {
+    SortedSegment::Scope scope{epochs.front(), 0, static_cast<uint32_t>(task_.order),
+                               task_.is_by_address};
+    for (const Epoch epoch : epochs) {
+      if (epoch - scope.first_epoch >= std::numeric_limits<uint64_t>::digits) return;
+      scope.epoch_mask |= uint64_t{1} << (epoch - scope.first_epoch);
+    }
+    chunk_.set_segment({search_.segment_count_++, scope});
   }
 
   void select_rows() {
@@ -275,7 +289,20 @@ SearchPlan RunSearch::plan_search(const Run& run) const {
 
 void RunSearch::run_task(const Run& run, std::span<const Epoch> epochs, const SearchTask& task,
                          const ChunkHandler& handle_chunk, bool splits_epochs) {
-  TaskRunner(*this, run, epochs, task).read_stripes(handle_chunk, splits_epochs);
+  TaskRunner(*this, run, epochs, task, splits_epochs).read_stripes(handle_chunk, splits_epochs);
+}
+
+uint64_t RunSearch::check_task_pages(const Run& run, const SearchTask& task) const {
+  const auto decoder = std::make_unique_for_overwrite<BlockDecoder>();
+  uint64_t row_count = 0;
+  for (const StripeEntry& entry : task.stripes) {
+    StripeReader stripe(run.get_file(), task.order, entry);
+    const std::vector<uint32_t> blocks = select_task_blocks(bounds_, task, stripe, entry, *decoder);
+    stripe.prefetch_groups(blocks, kAllGroups);
+    stripe.load_groups(blocks, kAllGroups);
+    for (const uint32_t block : blocks) row_count += stripe.get_blocks()[block].row_count;
+  }
+  return row_count;
 }
 
 void scan_run(const Run& run, std::span<const Epoch> epochs, RowKind kind,

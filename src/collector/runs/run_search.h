@@ -46,6 +46,8 @@ class RunSearch {
   // Passes on the task's rows of `epochs`. With `splits_epochs`, each chunk has only one epoch.
   void run_task(const Run& run, std::span<const Epoch> epochs, const SearchTask& task,
                 const ChunkHandler& handle_chunk, bool splits_epochs = false);
+  // Checks every page that run_task can read, and returns the number of rows in those blocks.
+  uint64_t check_task_pages(const Run& run, const SearchTask& task) const;
 
  private:
   class TaskRunner;
@@ -53,6 +55,7 @@ class RunSearch {
   RunOrder choose_scan_order(const Run& run) const;
 
   const RowBounds bounds_;
+  std::atomic<uint64_t> segment_count_ = 0;
   std::atomic<uint64_t> block_count_ = 0;
   std::array<std::atomic<uint64_t>, kColumnGroupCount> decoded_counts_{};  // Of those blocks.
 };

@@ -21,6 +21,7 @@ enum class FrameType : uint16_t {
   kNarrowValues = 5,
   kWideValues = 6,
   kScanSummary = 7,
+  kSegment = 8,
 };
 
 void append_frame(FrameType type, std::string_view payload, std::string& output);

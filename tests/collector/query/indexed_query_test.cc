@@ -405,24 +405,19 @@ TEST_F(IndexedQueryTest, FlippedBitsChangeNoAnswerAndTheFilesAreWrittenAgain) {
   compare_all_answers();
 }
 
-// A client repeats an interrupted request, as it does after a damaged batch.
-TEST_F(IndexedQueryTest, DamagedDerivedRunGivesNoWrongAnswerAndIsWrittenAgain) {
-  indexed_.update_indexes();
-  const ShardedApi::Parameters query = {{"address", "10.0.0.0/22,2001:db8::/126"}};
-  for (int round = 0; round < 20; ++round) {
-    const std::vector<std::filesystem::path> paths = list_files("/hour.flows.run");
-    ASSERT_EQ(paths.size(), 3 * kShardCount);
-    flip_random_bit(paths[round % paths.size()]);
-    if (round % 2 == 0) compare_answers({{*query.begin(), {"group_by", "src_addr"}}});
-    try {
-      compare_answers({query});
-    } catch (const InterruptedResponseError&) {
-      compare_answers({query});
-    }
+TEST_F(IndexedQueryTest, FlippedBitsInDerivedRunsChangeNoAnswerAndTheRunsAreWrittenAgain) {
+  // Each query is the first to meet new damage, since a damaged run is deleted.
+  for (const ShardedApi::Parameters& query : list_address_queries()) {
+    for (const std::filesystem::path& path : list_files("flows.run")) remove(path);
     indexed_.update_indexes();
-    remove(paths[round % paths.size()]);  // The search may not have read the damaged page.
+    for (const std::filesystem::path& path : list_files("flows.run")) flip_random_bit(path);
+    compare_answers({query});
+    compare_all_answers();
+    EXPECT_LT(list_files("/hour.flows.run").size(), 3 * kShardCount);
     indexed_.update_indexes();
+    EXPECT_EQ(list_files("/hour.flows.run").size(), 3 * kShardCount);
   }
+  compare_all_answers();
 }
 
 TEST_F(IndexedQueryTest, FilesThatACrashLeftIncompleteAreIgnoredAndReplaced) {

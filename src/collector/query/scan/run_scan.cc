@@ -4,6 +4,7 @@
 #include <atomic>
 #include <map>
 #include <mutex>
+#include <set>
 
 #include "collector/index/run_directory.h"
 #include "collector/runs/run_search.h"
@@ -15,15 +16,24 @@ namespace {
 
 constexpr size_t kMaxOpenHourCount = 32;  // Bounds the descriptors and the memory of the plans.
 constexpr size_t kMaxOpenSnapshotCount = 12;
+// A search that may end early and selects more rows of derived runs finds its rows sooner in the
+// batches than by checking the pages of all those rows.
+constexpr uint64_t kMaxCheckedRowCount = uint64_t{1} << 25;
 
 struct PlannedRun {
   OpenRun source;
   std::vector<SearchTask> tasks;
 };
 
+using TaskList = std::vector<std::pair<const PlannedRun*, const SearchTask*>>;
+
 struct PlannedHour {
   std::vector<EpochIdentity> epochs;  // After planning, those that no run answers.
   std::vector<PlannedRun> runs;
+
+  void return_epochs(const OpenRun& run) {
+    for (const Epoch epoch : run.epochs) epochs.push_back(run.run->find_epoch(epoch)->identity);
+  }
 };
 
 // Reads the snapshot of each epoch once, when a row needs it. Thread-safe.
@@ -64,7 +74,8 @@ class RunScan {
       check_not_cancelled(cancellation_);
       plan_hour(hours[index]);
     });
-    std::vector<std::pair<const PlannedRun*, const SearchTask*>> tasks;
+    check_derived_runs(hours);
+    TaskList tasks;
     for (const PlannedHour& hour : hours) {
       for (const PlannedRun& run : hour.runs) {
         if (source_.needs_snapshots) {
@@ -97,8 +108,42 @@ class RunScan {
       } catch (const CorruptDataError& error) {
         run.handle_damage(error);
       }
-      for (const Epoch epoch : run.epochs)
-        hour.epochs.push_back(run.run->find_epoch(epoch)->identity);
+      hour.return_epochs(run);
+    }
+  }
+
+  // No peer repairs a derived run, and the batches can replace it only until its first row has been
+  // passed on.
+  void check_derived_runs(std::span<PlannedHour> hours) {
+    TaskList tasks;
+    for (const PlannedHour& hour : hours) {
+      for (const PlannedRun& run : hour.runs) {
+        if (run.source.is_saved) continue;
+        for (const SearchTask& task : run.tasks) tasks.emplace_back(&run, &task);
+      }
+    }
+    std::mutex mutex;
+    std::set<const Run*> rejected_runs;
+    run_tasks(tasks.size(), scanner_.threads, [&](size_t index, size_t /*thread_index*/) {
+      check_not_cancelled(cancellation_);
+      const OpenRun& run = tasks[index].first->source;
+      try {
+        if (!scanner_.may_end_early || checked_row_count_ <= kMaxCheckedRowCount) {
+          checked_row_count_ += search_.check_task_pages(*run.run, *tasks[index].second);
+          return scanner_.progress->add_step();
+        }
+      } catch (const CorruptDataError& error) {
+        run.handle_damage(error);
+      }
+      const std::lock_guard lock(mutex);
+      rejected_runs.insert(run.run.get());
+    });
+    for (PlannedHour& hour : hours) {
+      std::erase_if(hour.runs, [&](const PlannedRun& run) {
+        const bool is_rejected = rejected_runs.contains(run.source.run.get());
+        if (is_rejected) hour.return_epochs(run.source);
+        return is_rejected;
+      });
     }
   }
 
@@ -142,6 +187,7 @@ class RunScan {
   const RunChunkHandler& handle_chunk_;
   RunSearch search_;
   std::atomic<bool> is_finished_ = false;
+  std::atomic<uint64_t> checked_row_count_ = 0;
 };
 
 }  // namespace

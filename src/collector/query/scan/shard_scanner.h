@@ -42,6 +42,7 @@ struct ShardScanner {
   // The SelectionHandler has no effect before its last read of the batch. A scan that finds corrupt
   // data can then wait for the repair and repeat the call.
   bool is_handler_repeatable = false;
+  bool may_end_early = false;  // The SelectionHandler needs a limited number of rows.
   std::shared_ptr<ScanProgress> progress = std::make_shared<ScanProgress>();
 
   // Passes the rows of `source` to `handle_rows`, and returns a hash of the revisions of the

@@ -1,4 +1,4 @@
-#include "common/api/resumed_rows.h"
+#include "collector/query/resumed_rows.h"
 
 #include <gtest/gtest.h>
 
@@ -7,7 +7,7 @@
 
 #include "common/api/row_stream.h"
 
-namespace flowstitch {
+namespace flowstitch::collector {
 namespace {
 
 // Each router has ten consecutive rows, and src_port is the row's index.
@@ -66,7 +66,7 @@ TEST(ResumedRowsTest, FailsIfASentRowHasChanged) {
 TEST(ResumedRowsTest, OmitsOldGroupsAndNoticesAnIncompleteOne) {
   const std::vector<FlowRow> rows = make_indexed_rows(100);
   for (const size_t first_sent_index : {0, 1}) {
-    DeliveredRows delivered(RowKind::kFlows, /*max_hash_count=*/15);
+    DeliveredRows delivered(RowKind::kFlows, {}, /*max_hash_count=*/15);
     delivered.select_new_rows(std::span(rows).first(55).subspan(first_sent_index));
     delivered.start_response();
     EXPECT_TRUE(std::ranges::equal(delivered.select_new_rows(rows), std::span(rows).subspan(55)));
@@ -75,4 +75,4 @@ TEST(ResumedRowsTest, OmitsOldGroupsAndNoticesAnIncompleteOne) {
 }
 
 }  // namespace
-}  // namespace flowstitch
+}  // namespace flowstitch::collector

@@ -3,18 +3,26 @@
 
 #include <list>
 #include <map>
+#include <optional>
 #include <vector>
 
+#include "collector/query/delivered_segments.h"
 #include "common/api/route.h"
 #include "common/flow/flow_row.h"
 
-namespace flowstitch {
+namespace flowstitch::collector {
 
-// Recognizes the rows of earlier responses in bounded memory. A collector sends the rows of one
-// router and epoch close together, so of older groups it remembers only that they occurred.
+// Recognizes the rows of earlier responses in bounded memory. A collector that reads batches sends
+// the rows of one router and epoch close together, so of older groups it remembers only that they
+// occurred. One that reads runs names the segment of each row.
 class DeliveredRows {
  public:
-  explicit DeliveredRows(RowKind kind, size_t max_hash_count = size_t{1} << 20);
+  // `addresses` are those of RowBounds.
+  explicit DeliveredRows(RowKind kind, std::vector<AddressRange> addresses = {},
+                         size_t max_hash_count = size_t{1} << 20);
+
+  // Applies to the following rows of this response.
+  void set_segment(const std::optional<SortedSegment>& segment) { segment_ = segment; }
 
   // Returns the rows that no earlier response had. They are valid until the next call.
   std::span<const FlowRow> select_new_rows(std::span<const FlowRow> rows);
@@ -41,7 +49,10 @@ class DeliveredRows {
   const uint64_t seed_;
   std::vector<FlowRow> new_rows_;
 
+  std::optional<SortedSegment> segment_;
+
   // All selected rows.
+  DeliveredSegments segments_;
   std::list<Group> recent_groups_;  // The one that received a row last comes first.
   std::map<GroupKey, std::list<Group>::iterator> groups_by_key_;
   size_t hash_count_ = 0;
@@ -60,8 +71,9 @@ using RequestSender = std::function<void(const ApiRequest& request, const ByteSi
 
 // Passes each row of the binary response to `request` to `handle_rows` once, and repeats the
 // request after an InterruptedResponseError. Throws UnavailableError if it cannot prove the result
-// exact.
+// exact. `addresses` are those of RowBounds.
 void stream_resumed_rows(const RequestSender& send_request, ApiRequest request, RowKind kind,
-                         const FlowRowHandler& handle_rows);
+                         const FlowRowHandler& handle_rows,
+                         std::vector<AddressRange> addresses = {});
 
-}  // namespace flowstitch
+}  // namespace flowstitch::collector

@@ -1,13 +1,14 @@
-#include "common/api/resumed_rows.h"
+#include "collector/query/resumed_rows.h"
 
 #include <algorithm>
 #include <bit>
 
 #include "common/api/row_stream.h"
 #include "common/base/log.h"
+#include "common/batch/byte_io.h"
 #include "common/batch/numeric_key.h"
 
-namespace flowstitch {
+namespace flowstitch::collector {
 namespace {
 
 struct RowLimitReached : std::exception {};
@@ -25,8 +26,12 @@ uint64_t hash_row_content(uint64_t identity_hash, const FlowRow& row) {
 
 }  // namespace
 
-DeliveredRows::DeliveredRows(RowKind kind, size_t max_hash_count)
-    : kind_(kind), max_hash_count_(max_hash_count), seed_(generate_hash_seed()) {}
+DeliveredRows::DeliveredRows(RowKind kind, std::vector<AddressRange> addresses,
+                             size_t max_hash_count)
+    : kind_(kind),
+      max_hash_count_(max_hash_count),
+      seed_(generate_hash_seed()),
+      segments_(std::move(addresses)) {}
 
 uint64_t DeliveredRows::hash_identity(const FlowRow& row) const {
   uint64_t hash = mix_hash(seed_, row.epoch);
@@ -59,12 +64,14 @@ bool DeliveredRows::take_earlier_row(const FlowRow& row, uint64_t hash) {
     is_hash_taken_[index] = true;
     return true;
   }
+  if (segments_.has_inner_row(row)) return true;
   const auto routers = earlier_groups_.find(row.epoch);
   return routers != earlier_groups_.end() && row.context.router < routers->second.size() &&
          routers->second[row.context.router];
 }
 
 void DeliveredRows::remember_row(const FlowRow& row, uint64_t hash) {
+  if (segment_) return segments_.add_row(*segment_, row, hash);
   const GroupKey key(row.epoch, row.context.router);
   if (recent_groups_.empty() || recent_groups_.front().key != key) {
     const auto [entry, is_new] = groups_by_key_.try_emplace(key);
@@ -84,7 +91,8 @@ void DeliveredRows::remember_row(const FlowRow& row, uint64_t hash) {
 }
 
 void DeliveredRows::start_response() {
-  earlier_hashes_.clear();
+  segment_.reset();
+  earlier_hashes_ = segments_.start_response();
   for (const Group& group : recent_groups_) {
     earlier_hashes_.insert(earlier_hashes_.end(), group.hashes.begin(), group.hashes.end());
   }
@@ -96,19 +104,27 @@ void DeliveredRows::start_response() {
 }
 
 void stream_resumed_rows(const RequestSender& send_request, ApiRequest request, RowKind kind,
-                         const FlowRowHandler& handle_rows) {
+                         const FlowRowHandler& handle_rows, std::vector<AddressRange> addresses) {
   request.is_resumable = true;
   auto remaining_count =
       static_cast<size_t>(request.get_integer("limit", 0, INT64_MAX).value_or(INT64_MAX));
-  DeliveredRows delivered(kind);
+  DeliveredRows delivered(kind, std::move(addresses));
+  const auto read_segment = [&](FrameType type, std::string_view payload) {
+    if (type != FrameType::kSegment) return;
+    delivered.set_segment(payload.empty()
+                              ? std::nullopt
+                              : std::optional(ByteCursor(payload).read_value<SortedSegment>()));
+  };
   for (int attempt = 1;; ++attempt) {
-    RowStreamDecoder decoder([&](std::span<const FlowRow> rows) {
-      rows = delivered.select_new_rows(rows);
-      const size_t row_count = std::min(rows.size(), remaining_count);
-      remaining_count -= row_count;
-      if (row_count > 0) handle_rows(rows.first(row_count));
-      if (row_count < rows.size()) throw RowLimitReached();
-    });
+    RowStreamDecoder decoder(
+        [&](std::span<const FlowRow> rows) {
+          rows = delivered.select_new_rows(rows);
+          const size_t row_count = std::min(rows.size(), remaining_count);
+          remaining_count -= row_count;
+          if (row_count > 0) handle_rows(rows.first(row_count));
+          if (row_count < rows.size()) throw RowLimitReached();
+        },
+        read_segment);
     try {
       send_request(request, [&](std::string_view bytes) { decoder.add_bytes(bytes); });
       decoder.check_end();
@@ -130,4 +146,4 @@ void stream_resumed_rows(const RequestSender& send_request, ApiRequest request, 
   }
 }
 
-}  // namespace flowstitch
+}  // namespace flowstitch::collector
