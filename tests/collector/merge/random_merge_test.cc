@@ -3,9 +3,11 @@
 #include <gtest/gtest.h>
 #include <xxhash.h>
 
+#include <atomic>
 #include <fstream>
 #include <random>
 #include <set>
+#include <thread>
 
 #include "collector/merge/epoch_merger.h"
 #include "collector/merge/merge_service.h"
@@ -319,6 +321,86 @@ TEST(RandomMergeTest, GivesTheSameOverlayInAnyOrderOfArrival) {
       ASSERT_TRUE(merger.merge_objects(input, {}) == merge_epoch(input, kShortTiming, {}))
           << "seed " << seed << " with " << end << " objects";
     }
+  }
+}
+
+// The objects of three epochs arrive in any order, while two threads read. Memory runs out now and
+// then, and some batches are corrupt at first.
+void check_concurrent_merges(uint64_t seed) {
+  RandomNetwork network(seed);
+  network.add_random_evidence();
+  constexpr Epoch kLastEpoch = kFirstEpoch + kEpochCount - 1;
+  std::vector<StoredObject> objects;
+  for (const auto& snapshot : network.store.read_retained(kFirstEpoch, kLastEpoch))
+    std::ranges::copy(snapshot->objects, std::back_inserter(objects));
+  std::mt19937_64 random(seed);
+  std::ranges::shuffle(objects, random);
+
+  std::map<std::pair<Epoch, uint64_t>, std::string> expected_overlays;  // By revision.
+  MemoryObjectStore intact_store;
+  for (const StoredObject& object : objects) {
+    intact_store.write_quorum(object);
+    for (const Epoch epoch : {object.id.epoch, object.id.epoch + 1}) {
+      const MergeInput input{intact_store.read_local(epoch), intact_store.read_local(epoch - 1)};
+      expected_overlays[{epoch, input.compute_revision(kShortTiming)}] =
+          merge_epoch(input, kShortTiming, {});
+    }
+  }
+
+  MemoryObjectStore store;
+  HistoryBuilder histories{kShortTiming, {{"a"}}, {true}};
+  std::atomic<int> remaining_task_count = -1;
+  const auto read_used_bytes = [&] { return remaining_task_count-- == 0 ? UINT64_MAX : 0; };
+  MergeService service(kShortTiming, store, histories,
+                       {.threads = {2},
+                        .memory_limit_bytes = uint64_t{1} << (18 + seed % 3),
+                        .read_used_bytes = read_used_bytes});
+  const auto check_overlays = [&](Epoch first, Epoch last) {
+    for (const MergedEpochPointer& merged : service.read_epochs(first, last)) {
+      EXPECT_TRUE(merged->get_overlay().view() ==
+                  expected_overlays.at({merged->get_epoch(), merged->get_revision()}));
+    }
+  };
+  const auto try_run = [](const std::function<void()>& run) {
+    try {
+      run();
+    } catch (const UnavailableError&) {
+      return false;
+    }
+    return true;
+  };
+  const auto read_until_stopped = [&](const std::stop_token& stop, Epoch first, Epoch last) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(std::chrono::milliseconds(1)))
+      try_run([&] { check_overlays(first, last); });
+  };
+  const std::array readers = {std::jthread(read_until_stopped, kFirstEpoch, kLastEpoch),
+                              std::jthread(read_until_stopped, kLastEpoch, kLastEpoch)};
+  for (const StoredObject& object : objects) {
+    const auto run_overlay_step = [&] {
+      const MergeInput input = service.read_local_input(object.id.epoch + random() % 2);
+      if (input.get_batches().empty()) return;
+      if (random() % 2 == 0) service.decode_arrivals(input);
+      if (random() % 2 == 0) service.prepare_epoch(input);
+    };
+    if (object.id.kind == ObjectKind::kBatch && random() % 4 == 0) {
+      std::string flipped(object.content.view());
+      flipped[random() % flipped.size()] ^= 1;
+      store.write_quorum({object.id, SharedBytes(flipped)});
+      try_run(run_overlay_step);
+    }
+    store.write_quorum(object);
+    if (random() % 4 == 0) remaining_task_count = static_cast<int>(random() % 300);
+    try_run(run_overlay_step);
+    try_run([&] { check_overlays(object.id.epoch, object.id.epoch); });
+  }
+  remaining_task_count = -1;
+  check_overlays(kFirstEpoch, kLastEpoch);
+}
+
+TEST(RandomMergeTest, ServiceGivesTheSameOverlaysDespiteConcurrentReadsAndFailedMerges) {
+  for (uint64_t seed = 0; seed < 12 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    check_concurrent_merges(seed);
   }
 }
 
