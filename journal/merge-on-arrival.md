@@ -55,6 +55,11 @@ The former merge was not run on the copies; four times its figure is 10 to 11.
 Overlays are equal to the former merger's, byte for byte apart from the new total, on three real epochs and on 600 random ones with manifests, translations and wrong clocks.
 The former result depended on hash collisions in one rare case, a record that continues into the last moments of an epoch with address translation. The resolver now applies the join's rule itself.
 
+## The least memory
+
+A merge holds the entries of both epochs at once, 24 bytes per record of an epoch. Collectors that read a limit of 256 MiB, which no kernel enforced, peaked at 176 MiB with 170 synthetic routers, against 109 in 0.6.0.
+With 290 routers they refused the merge, which 0.6.0 finished in 177 MiB. With 600 MiB and 400 routers, the peak was 321 MiB. Decoding a few buckets in each of several passes would remove that bound, and is not built.
+
 ## On 36 hosts
 
 With the first two steps, and 144 million records per epoch, 90% of the routers had saved epoch 3 after 3.0 s and the last after 3.8 s. 90% of the replicas had merged it after 5.3 s, and reported after 5.8 s.

@@ -36,20 +36,24 @@ class SecondKeysTest : public testing::Test {
     nat_manifest_.add_periods()->set_end_us(kKeyTiming.get_end_us(kKeyEpoch));
   }
 
-  // Merges one record of 100 bytes.
+  // Merges one record of 100 bytes, also before each manifest arrives.
   RowBytes merge_record(const FlowKey& key, RouterId previous,
                         const std::map<RouterId, pb::Manifest>& manifests) {
     MemoryObjectStore store;
     FlowRecord record{.key = key, .context = {previous, 2, kNoRouter}};
     record.parts = {{{1, 100, time_us_, time_us_}, {60, 60}}};
     save_batches(store, {.epoch = kKeyEpoch}, {record});
+    EpochMerger merger(kKeyEpoch, kKeyTiming, {});
     for (auto [router, manifest] : manifests) {
+      merger.merge_objects({store.read_local(kKeyEpoch)}, {});
       manifest.set_format_version(1);
       store.write_quorum(
           {{kKeyEpoch, ObjectKind::kManifest, router}, SharedBytes(manifest.SerializeAsString())});
     }
     const MergeInput input{store.read_local(kKeyEpoch)};
-    const MergedEpoch merged(input, SharedBytes(merge_epoch(input, kKeyTiming, {})));
+    const std::string overlay = merge_epoch(input, kKeyTiming, {});
+    EXPECT_TRUE(merger.merge_objects(input, {}) == overlay);
+    const MergedEpoch merged(input, SharedBytes(overlay));
     RowBytes bytes;
     for (const FlowRow& row : read_rows(merged, RowKind::kFlows))
       bytes.emplace_back(row.counters.bytes, row.unproven_bytes);

@@ -9,6 +9,7 @@
 #include "common/storage/object_file.h"
 #include "tests/collector/merge/merged_rows.h"
 #include "tests/support/memory_object_store.h"
+#include "tests/support/record_builder.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -70,6 +71,44 @@ TEST(StoredReleaseTest, MergesItsEpochsToTheSameRows) {
     row_count += expected.get_flow_count();
   }
   EXPECT_GT(row_count, 0);
+}
+
+// Each record of `batch` must have one part.
+StoredObject convert_to_format_1(const StoredObject& batch) {
+  const SectionReader reader(batch.content.view(), kBatchFormat);
+  SectionWriter writer({kBatchFormat.magic, kLegacyBatchVersion});
+  for (size_t index = 0; index < kFirstLegacyPartSection; ++index) {
+    writer.get_output() += reader.read_section(index);
+    writer.end_section();
+  }
+  return {batch.id, SharedBytes(writer.finish_file())};
+}
+
+TEST(StoredReleaseTest, AFurtherMergeAppliesNewRoutesAndTheRulesOfAnUpgradedRouter) {
+  constexpr Epoch kLegacyEpoch = 30'000'000;
+  MemoryObjectStore store;
+  const auto save_flow = [&](Epoch epoch, RouterId router, uint32_t flow_index) {
+    const int64_t time_us = Timing().get_start_us(epoch) + kSecondUs;
+    save_batches(store, {.epoch = epoch},
+                 {{.key = make_flow_key(flow_index),
+                   .context = {.router = router},
+                   .parts = {{{1, 100, time_us, time_us}, {60, 60}}}}});
+  };
+  EpochMerger merger(kLegacyEpoch, {}, {});
+  const auto merge_bytes = [&](bool may_share_path) {
+    const MergeInput input{store.read_local(kLegacyEpoch), store.read_local(kLegacyEpoch - 1)};
+    const auto get_result = [=](const Context&, const Context&) { return may_share_path; };
+    return MergedEpoch(input, SharedBytes(merger.merge_objects(input, get_result)))
+        .get_byte_count();
+  };
+  for (const RouterId router : {0, 1}) save_flow(kLegacyEpoch, router, 1);
+  const EpochSnapshotPointer snapshot = store.read_local(kLegacyEpoch);
+  for (const StoredObject& batch : snapshot->objects)
+    store.write_quorum(convert_to_format_1(batch));
+  EXPECT_EQ(merge_bytes(true), 100);
+  EXPECT_EQ(merge_bytes(false), 200);
+  save_flow(kLegacyEpoch - 1, 2, 2);
+  EXPECT_EQ(merge_bytes(false), 100);
 }
 
 }  // namespace
