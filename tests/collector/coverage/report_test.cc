@@ -370,6 +370,10 @@ TEST_F(ReportTest, AbandonsAnIncompleteReportWhenTheLastManifestArrives) {
                         store, history_builder, get_time_us);
   EXPECT_TRUE(service.get_report(kEpoch)->get_summary().is_final());
   EXPECT_EQ(get_report_count(service), 1);
+  ReportService other({.timing = kTiming, .router_count = 3, .is_edge_router = is_edge_router},
+                      store, history_builder, get_time_us);
+  EXPECT_EQ(service.get_report(kEpoch)->get_summary().SerializeAsString(),
+            other.get_report(kEpoch)->get_summary().SerializeAsString());
 }
 
 TEST_F(ReportTest, ReadsThePreviousHistoryAgainOnlyAfterItsEpochChanges) {
