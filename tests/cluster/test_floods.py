@@ -4,6 +4,7 @@ import ipaddress
 import json
 
 import pytest
+from browser import start_browser
 from cluster_support import (
     append_table,
     generate_scenario,
@@ -75,14 +76,21 @@ def test_query_states_the_share_only_if_it_can_match_the_flood(flooded):
     assert "Flood:" not in read_notes(f"not dst net {network}")
 
 
-def test_only_the_bill_of_the_flooded_customer_states_the_share(flooded, tmp_path):
+@pytest.fixture(scope="module")
+def billing_period(flooded, tmp_path_factory):
+    """Registers three customers, and returns the period of the four epochs."""
     network = get_flood_network(flooded)
     prefixes = {"victim": network[9], "upstream": network.supernet(8), "bystander": "10.0.0.0/8"}
     rows = [f"{name},{prefix},1 Jan 2020\n" for name, prefix in prefixes.items()]
-    (tmp_path / "customers.csv").write_text("customer,prefix,from\n" + "".join(rows))
-    flooded.run_client("billing", "register", tmp_path / "customers.csv")
+    table_path = tmp_path_factory.mktemp("billing") / "customers.csv"
+    table_path.write_text("customer,prefix,from\n" + "".join(rows))
+    flooded.run_client("billing", "register", table_path)
     start_seconds = flooded.description["start_us"] // 10**6
-    arguments = ["billing", "--from", start_seconds, "--to", start_seconds + 16]
+    return {"from": start_seconds, "to": start_seconds + 16}
+
+
+def test_only_the_bill_of_the_flooded_customer_states_the_share(flooded, billing_period):
+    arguments = ["billing", "--from", billing_period["from"], "--to", billing_period["to"]]
     bills = json.loads(flooded.run_client(*arguments, "--format=json"))
     counts = {bill["customer"]: bill["flood_epoch_count"] for bill in bills}
     assert counts == {"victim": 2, "upstream": 2, "bystander": 0}
@@ -93,6 +101,39 @@ def test_only_the_bill_of_the_flooded_customer_states_the_share(flooded, tmp_pat
             assert 0 < bill["flood_retained_share"] < 0.5 and bill["flood_refused_bytes"] > 0
     note = flooded.run_client(*arguments).partition("These bills may be too low")[2]
     assert "victim" in note and "bystander" not in note
+
+
+def test_web_page_states_the_flood_in_each_view(flooded, billing_period, tmp_path):
+    [flood] = flooded.report["flood_prefixes"]
+    expression = f"dst net {flood['prefix']}"
+    with start_browser(tmp_path, flooded.description["authority_path"]) as page:
+        page.open_url(flooded.api_urls[0])
+        page.sign_in(flooded.token)
+
+        def open_view(**state):
+            page.open_url(flooded.api_urls[0], **billing_period, **state)
+            page.wait_until_loaded()
+
+        open_view()
+        assert expression in page.get_text("#period-gaps")
+        open_view(epoch=flooded.report["epoch"], scope="epoch")
+        row = page.read_table("#epoch-gaps > :first-child")[0]
+        assert row["Flood prefix"] == expression
+        share = float(row["Retained"].removesuffix("%")) / 100
+        assert flood["retained_share"] - 1e-4 < share <= flood["retained_share"]
+        assert row["Refused flows"] == f"{flood['refused_flow_count']:,}"
+        assert "100% on every listed path" in page.get_text("#epoch-gaps")
+        assert "without floods" in page.get_text("#tiles")
+
+        open_view(view="search", filter=expression)
+        assert f"Floods: {expression} (at least" in page.get_text("#search-results")
+        open_view(view="search", filter=f"not {expression}")
+        assert "Rows 1 to" in page.get_text("#search-results")
+        assert "Floods:" not in page.get_text("#search-results")
+
+        open_view(view="billing")
+        is_stated = {row["Customer"]: "flooded" in str(row) for row in page.read_table("#bills")}
+        assert is_stated == {"victim": True, "upstream": True, "bystander": False}
 
 
 def test_reroutes_threefold_surges_and_restarts_are_not_floods(tmp_path):

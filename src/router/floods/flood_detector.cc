@@ -27,9 +27,9 @@ constexpr uint16_t kFlowsPerGroupTest = 48;  // Doubles after each of the first 
 constexpr uint8_t kMaxDoublingCount = 3;
 constexpr double kMinGroupFactor = 2;  // Against the group's usual rate.
 
-// In budgets per epoch. Doubles with every third listed flood, so small ones never fill the list.
+// In budgets per epoch. It rises in the second half of the list, so small floods never fill it.
 constexpr double kMinFloodRate = 1.0 / 16;
-constexpr double kFloodsPerDoubling = 3;
+constexpr double kFloodsPerDoubling = 2;
 constexpr size_t kTrackedFlowRegisterCount = 2048;
 
 // A surge or a reroute can give a prefix many new flows too, so a suspect must pass one more test:
@@ -39,6 +39,8 @@ constexpr double kMaxFloodBytesPerFlow = 256;
 constexpr double kMaxFloodPacketsPerFlow = 1.25;
 constexpr double kMinPacketTestDuration = 2 * kReviewInterval;
 constexpr double kMinUniformPacketTestDuration = 1.0 / 64;  // If they also have one length.
+// Without one length or many budgets of flows, the usual flows must have this many packets.
+constexpr double kMinUsualPacketsPerFlow = 2;
 // 3. It has many budgets of flows per epoch, and more than a surge of all of the router's traffic.
 constexpr double kOverwhelmingBudgetFactor = 16;
 constexpr double kOverwhelmingTrafficFactor = 4;
@@ -66,6 +68,7 @@ FloodDetector::FloodDetector(int64_t epoch_us, uint32_t record_budget, size_t ma
 void FloodDetector::start_epoch(int64_t start_us, uint32_t record_budget) {
   if (last_time_us_) advance_time(start_us);
   record_budget_ = record_budget;
+  history_.set_record_budget(record_budget);
   sampling_interval_ = std::max(record_budget_ / kSampledFlowsPerBudget, 1.0);
   const std::span listed(tracked_.data(), floods_.size());
   std::ranges::sort(listed, std::greater(), &TrackedPrefix::rate);
@@ -98,8 +101,9 @@ void FloodDetector::list_flood(const Flood& flood, double rate) {
 }
 
 double FloodDetector::get_min_rate() const {
+  const size_t excess_count = floods_.size() - std::min(floods_.size(), kMaxFloodCount / 2);
   return kMinFloodRate * record_budget_ *
-         std::exp2(static_cast<double>(floods_.size()) / kFloodsPerDoubling);
+         std::exp2(static_cast<double>(excess_count) / kFloodsPerDoubling);
 }
 
 // Packets are not exactly in time order, and the clock may step.
@@ -142,7 +146,7 @@ void FloodDetector::add_sampled_flow(const ParsedPacket& packet, uint16_t contex
   if (recent_flows_.size() == kRecentFlowCapacity)
     retire_flows(kRecentFlowCapacity / 4, recent_times_[kRecentFlowCapacity / 4]);
   const auto weight = static_cast<float>(std::exchange(unsampled_flow_count_, 0));
-  usual_counts_.flow_count += weight;
+  if (matcher_.find_matches(packet.key) == 0) usual_counts_.flow_count += weight;
   recent_flows_.push_back({packet.key, weight, context, is_owned});
   recent_times_.push_back(time_);
   if (history_.get_duration() < kMinHistoryDuration) return;
@@ -163,7 +167,7 @@ void FloodDetector::add_to_group(const SampledFlow& flow, bool is_source) {
   if (!group.usual_rate) {
     const int length = get_min_prefix_length(flow.key.ip_version);
     group.usual_rate =
-        history_.estimate_prefix_rate(make_flood_prefix(flow.key, is_source, length));
+        history_.estimate_usual_rate(make_flood_prefix(flow.key, is_source, length));
   }
   const double max_rate =
       std::max(kMinGroupFactor * *group.usual_rate, *group.usual_rate + get_min_rate());
@@ -209,9 +213,9 @@ void FloodDetector::add_suspect(const FloodPrefix& prefix) {
   constexpr double kRecordsPerNewFlow = 1.5;
   const double record_count =
       owned_prefix_rate * std::min(kRecordsPerNewFlow, record_budget_ / (owned_rate + 1));
-  const auto usual_rate = static_cast<float>(history_.estimate_prefix_rate(prefix));
+  const auto usual_rate = static_cast<float>(history_.estimate_usual_rate(prefix));
   const size_t index = &suspect - tracked_.data();
-  start_tracking(index, {prefix, usual_rate, static_cast<uint32_t>(record_count)}, 0);
+  start_tracking(index, {prefix, usual_rate, usual_rate > 0 ? static_cast<uint32_t>(record_count) : 0}, 0);
   matcher_.remove_prefixes(IndexSet{1} << index);
   matcher_.add_prefix(index, prefix);
 }
@@ -233,7 +237,11 @@ bool FloodDetector::has_flood_traffic(const TrackedPrefix& tracked, double thres
   const bool has_tiny_flows =
       has_one_length && first_packets.length <= kMaxFloodBytesPerFlow &&
       byte_count <= kMaxFloodBytesPerFlow * flow_count + usual_share * usual_counts_.byte_count;
+  const bool has_longer_usual_flows =
+      usual_counts_.packet_count >= kMinUsualPacketsPerFlow * usual_counts_.flow_count;
   const bool has_single_packets =
+      (has_one_length || has_longer_usual_flows ||
+       flow_count >= kOverwhelmingBudgetFactor * budget_count) &&
       duration >= (has_one_length ? kMinUniformPacketTestDuration : kMinPacketTestDuration) &&
       packet_count <= kMaxFloodPacketsPerFlow * flow_count +
                           (has_one_length ? usual_share * usual_counts_.packet_count : 0);
@@ -271,6 +279,7 @@ void FloodDetector::judge_suspects(const FlowHandler& handle_flood_flow) {
     if (suspect.first_packets.has_three_quarters())
       flood.packet_length = suspect.first_packets.length;
     list_flood(flood, flow_count / std::max(duration, 1 / epoch_us_));
+    history_.remove_flood(flood);
     groups_.clear();
     for (SampledFlow& flow : recent_flows_) {
       if (!suspect.flood.prefix.matches_flow(flow.key)) continue;

@@ -8,6 +8,9 @@ namespace {
 
 // A rate that doubles in each epoch still reaches 8 times its mean over this horizon.
 constexpr double kHorizonEpochs = 16;
+// A prefix's rate is not usual if it exceeds both this many budgets and this share of all flows.
+constexpr double kMaxUsualBudgetFactor = 32;
+constexpr double kMaxUsualTrafficShare = 0.5;
 
 }  // namespace
 
@@ -38,6 +41,24 @@ void FlowHistory::restore_usual_rate(const Flood& flood) {
   const double last_weight = last_weight_;
   add_flow(flow);
   last_weight_ = last_weight;
+}
+
+void FlowHistory::remove_flood(const Flood& flood) {
+  const double rate = estimate_prefix_rate(flood.prefix);
+  if (rate <= flood.usual_flow_count) return;
+  for (SampledFlow& flow : flows_) {
+    if (flood.prefix.matches_flow(flow.key))
+      flow.weight *= static_cast<float>(flood.usual_flow_count / rate);
+  }
+  std::erase_if(flows_, [](const SampledFlow& flow) { return flow.weight == 0; });
+  total_weight_ = std::max(total_weight_ - (rate - flood.usual_flow_count) * duration_, 0.0);
+}
+
+double FlowHistory::estimate_usual_rate(const FloodPrefix& prefix) const {
+  const double rate = estimate_prefix_rate(prefix);
+  const double max_rate =
+      std::max(kMaxUsualBudgetFactor * record_budget_, kMaxUsualTrafficShare * get_total_rate());
+  return rate > max_rate ? 0 : rate;
 }
 
 void FlowHistory::halve_sample() {

@@ -22,11 +22,14 @@ class FlowHistory {
  public:
   FlowHistory() { flows_.reserve(kCapacity); }
 
+  void set_record_budget(uint32_t record_budget) { record_budget_ = record_budget; }
   void add_flow(const SampledFlow& flow);
   // The flows of `floods` were withheld in that time, so their prefixes keep their rates.
   void add_duration(double duration, std::span<const Flood> floods);
   // For a flood that an earlier process found, whose usual flows this history has never had.
   void restore_usual_rate(const Flood& flood);
+  // Removes what a flood added before it was listed, which would otherwise hide its next pulse.
+  void remove_flood(const Flood& flood);
 
   double get_duration() const { return duration_; }
   double get_total_rate() const { return duration_ > 0 ? total_weight_ / duration_ : 0; }
@@ -41,6 +44,9 @@ class FlowHistory {
   double estimate_prefix_rate(const FloodPrefix& prefix) const {
     return estimate_rate([&](const SampledFlow& flow) { return prefix.matches_flow(flow.key); });
   }
+  // The same, but 0 if the rate is too high for any server. That is the case if a flood was under
+  // way when the history began.
+  double estimate_usual_rate(const FloodPrefix& prefix) const;
 
  private:
   static constexpr size_t kCapacity = 2048;
@@ -50,6 +56,7 @@ class FlowHistory {
   void halve_sample();
 
   std::vector<SampledFlow> flows_;
+  double record_budget_ = 0;
   double duration_ = 0;
   double total_weight_ = 0;
   double min_weight_ = 0;  // The sampling interval; 0 until the sample has been full.

@@ -99,7 +99,7 @@ bool PrefixSearch::try_add_candidate(std::span<const Address> addresses,
   double rate = 0;
   for (const Address& address : addresses) rate += address.weight / window_.duration;
   if (rate < kCandidateShare * window_.min_rate) return false;
-  const double usual_rate = history_->estimate_prefix_rate(prefix);
+  const double usual_rate = history_->estimate_usual_rate(prefix);
   const double min_rate = std::max(usual_rate + window_.min_rate,
                                    kMinFloodFactor * (usual_rate + history_->get_resolution()));
   if (rate < kCandidateShare * min_rate) return false;

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "tests/router/sampling/allocation_counter.h"
@@ -15,6 +16,22 @@ TrafficSource make_usual_source(double budgets) { return {budgets * kFloodTestBu
 
 TrafficSource make_flood(const FloodPrefix& prefix, double budgets, double begin_time = 1.5) {
   return {budgets * kFloodTestBudget, prefix, false, begin_time};
+}
+
+// Divides the flows of `flood` among `length_count` packet lengths.
+void add_mixed_flood(TrafficSource flood, uint32_t length_count,
+                     std::vector<TrafficSource>& sources) {
+  flood.flows_per_epoch /= length_count;
+  for (uint32_t index = 0; index < length_count; ++index)
+    sources.emplace_back(flood).ip_length = 60 + 300 * index;
+}
+
+// The usual flows, and one budget per epoch to each of `target_count` addresses in distinct /16s.
+std::vector<TrafficSource> make_simultaneous_floods(uint8_t target_count) {
+  std::vector<TrafficSource> sources = {make_usual_source(0.5)};
+  for (uint8_t index = 0; index < target_count; ++index)
+    sources.push_back(make_flood({{10, index, 3, 1}, 32}, 1, 1.2));
+  return sources;
 }
 
 // A sampler that owns all hashes, with its traffic.
@@ -109,6 +126,13 @@ class FloodedRouter {
   int64_t epoch_ = 0;
   std::map<FlowKey, Counters> records_;
 };
+
+// The recorded share of the first source in the last epoch.
+double measure_other_flows(const std::vector<TrafficSource>& sources, int epoch_count) {
+  FloodedRouter router(sources);
+  router.run_epochs(epoch_count);
+  return router.compute_recorded_share(0);
+}
 
 TEST(FloodTest, FindsExactlyTheFloodsPrefixAndKeepsAllOtherFlows) {
   for (const FloodPrefix& prefix :
@@ -259,6 +283,115 @@ TEST(FloodTest, SmallRealFlowsOfAnotherLengthAreRecordedMoreOftenThanWithoutIsol
     ASSERT_EQ(router.list_prefixes(), std::vector{kVictimSubnet});
     EXPECT_GT(router.compute_recorded_share(1), reference.compute_recorded_share(1)) << budgets;
   }
+}
+
+TEST(FloodTest, FindsALargeFloodThatPrecedesTheHistory) {
+  for (const uint32_t length_count : {1, 4}) {
+    std::vector<TrafficSource> sources = {make_usual_source(0.5)};
+    add_mixed_flood(make_flood(kVictim, 40, 0), length_count, sources);
+    FloodedRouter router(sources);
+    router.run_epochs(2);
+    EXPECT_EQ(router.list_prefixes(), std::vector{kVictim}) << length_count;
+    EXPECT_EQ(router.compute_recorded_share(0), 1) << length_count;
+  }
+}
+
+TEST(FloodTest, AServerWithDataIsNoFloodHoweverBusyItIs) {
+  FloodedRouter router({make_usual_source(0.5), {40.0 * kFloodTestBudget, kVictim, true}});
+  router.run_epochs(1);
+  EXPECT_EQ(router.get_sampler().get_flood_flow_count(), 0);
+}
+
+TEST(FloodTest, FindsEachPulseOfAFlood) {
+  constexpr int kEpochCount = 7;
+  std::vector<TrafficSource> sources = {make_usual_source(0.5)};
+  for (int epoch = 1; epoch < kEpochCount; ++epoch) {
+    TrafficSource pulse = make_flood(kVictim, 10, epoch + 0.1);
+    pulse.end_time = epoch + 0.4;
+    add_mixed_flood(pulse, 4, sources);
+  }
+  FloodedRouter router(sources);
+  router.run_epochs(1);
+  for (int epoch = 1; epoch < kEpochCount; ++epoch) {
+    router.run_epochs(1);
+    EXPECT_EQ(router.list_prefixes(), std::vector{kVictim}) << epoch;
+  }
+}
+
+TEST(FloodTest, IsolatesNestedPrefixesInEitherOrder) {
+  for (const double subnet_begin_time : {1.2, 1.7}) {
+    FloodedRouter router({make_usual_source(0.5), make_flood(kVictim, 10),
+                          make_flood(kVictimSubnet, 3, subnet_begin_time)});
+    router.run_epochs(1);
+    for (int epoch = 1; epoch < 3; ++epoch) {
+      router.run_epochs(1);
+      EXPECT_EQ(router.compute_recorded_share(0), 1) << subnet_begin_time << " " << epoch;
+    }
+  }
+}
+
+TEST(FloodTest, IsolatesManyTargets) {
+  EXPECT_EQ(measure_other_flows(make_simultaneous_floods(20), 2), 1);
+  std::vector<TrafficSource> sources = make_simultaneous_floods(10);
+  for (size_t index = 1; index < sources.size(); ++index) {  // One after the other.
+    sources[index].flows_per_epoch *= 10;
+    sources[index].begin_time = 0.9 + 0.1 * static_cast<double>(index);
+    sources[index].end_time = sources[index].begin_time + 0.1;
+  }
+  EXPECT_EQ(measure_other_flows(sources, 2), 1);
+}
+
+TEST(FloodTest, ASurgeOfSinglePacketsIsNoFloodIfTheUsualFlowsAreAlike) {
+  std::vector<TrafficSource> sources;
+  add_mixed_flood({0.8 * kFloodTestBudget}, 4, sources);
+  add_mixed_flood(make_flood(kVictimSubnet, 1.6), 4, sources);
+  FloodedRouter router(sources);
+  router.run_epochs(3);
+  EXPECT_EQ(router.get_sampler().get_flood_flow_count(), 0);
+}
+
+// Expected failure: bug 1180 in docs/known-issues.md.
+TEST(FloodKnownBugTest, RealFlowsLikeTheFloodAreRecordedAsOftenAsWithoutIsolation) {
+  const TrafficSource real_flows{0.1 * kFloodTestBudget, kVictimSubnet};
+  FloodedRouter router({make_usual_source(1), real_flows, make_flood(kVictimSubnet, 1.5, 2)});
+  FloodedRouter reference(
+      {make_usual_source(1), real_flows, {1.5 * kFloodTestBudget, {}, false, 2}});
+  router.run_epochs(3);
+  reference.run_epochs(3);
+  EXPECT_NONFATAL_FAILURE(
+      EXPECT_GE(router.compute_recorded_share(1), 0.8 * reference.compute_recorded_share(1)), "");
+}
+
+void expect_missing_isolation(const std::vector<TrafficSource>& sources, int epoch_count) {
+  const double recorded_share = measure_other_flows(sources, epoch_count);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GE(recorded_share, 0.995), "");
+}
+
+// Expected failures: bug 1181 in docs/known-issues.md.
+TEST(FloodKnownBugTest, IsolatesASmallFloodThatPrecedesTheHistory) {
+  expect_missing_isolation({make_usual_source(0.5), make_flood(kVictim, 4, 0)}, 2);
+}
+
+TEST(FloodKnownBugTest, IsolatesASlowlyRisingFlood) {
+  constexpr int kEpochCount = 12;
+  std::vector<TrafficSource> sources = {make_usual_source(0.5)};
+  for (int epoch = 2; epoch < kEpochCount; ++epoch) {
+    sources.emplace_back(make_flood(kVictim, 0.05 * std::pow(1.5, epoch - 2), epoch)).end_time =
+        epoch + 1;
+  }
+  expect_missing_isolation(sources, kEpochCount);
+}
+
+// Expected failure: bug 1182 in docs/known-issues.md.
+TEST(FloodKnownBugTest, IsolatesThirtyScatteredTargets) {
+  expect_missing_isolation(make_simultaneous_floods(30), 2);
+}
+
+// Expected failure: bug 1183 in docs/known-issues.md.
+TEST(FloodKnownBugTest, IsolatesAFloodOfManyLengthsInItsFirstEpoch) {
+  std::vector<TrafficSource> sources = {make_usual_source(0.5)};
+  add_mixed_flood(make_flood(kVictim, 10), 4, sources);
+  expect_missing_isolation(sources, 2);
 }
 
 TEST(FloodTest, ContextsLeaveOutAFloodEvenIfTheyOwnNothing) {
