@@ -50,6 +50,20 @@ The allowance alone satisfied the test for a prefix at just over 8 times its his
 
 The first IPv6 run lost 3% at one ingress. The spoofed sources all lie in 2001:db8::/32, and the likely cause is that this prefix had just enough samples where the victim's /64 had just too few. A candidate now competes with half of the evidence.
 
+### An independent test
+
+Each change has a unit test that fails without the changes. Bugs [1180](bugs/1180-real-flows-like-a-flood.md) to [1184](bugs/1184-reroute-taken-for-a-flood.md) have what remains.
+
+| Case | Before | Change | After |
+|---|---|---|---|
+| A flood of 50 budgets from the router's start | 21% of the other flows in every epoch | A history above 32 budgets and half of all flows counts as 0 | 44%, then 100% |
+| A pulse of 10 budgets with four lengths in each epoch | Not found from the fourth pulse on: 25% | Listing a flood removes it from the history | Always found: 80% |
+| 30 targets of one budget each | 14 listed | The least rate rises only beyond 16 prefixes | 25 listed |
+| 8 networks with 1 or 1.5 packets per flow, surges and reroutes | False prefixes in all, up to 21 in an epoch | Single packets of many lengths count only if the usual flows have two | None |
+
+The first change departs from the rule that a busy server is no flood, for one with 80,000 tiny flows per second at Suvara's budget. Without a history nothing tells the two apart, and no path could record it.
+New seeds after the last change gave false prefixes in 2 of 28 networks, the same ones as before the changes.
+
 ## Shedding
 
 One threshold for all floods would let a large flood hide a small one, so each prefix has its own, in the table's file. A heap per prefix would need memory for the worst case of each. A scan of one byte per slot frees at least 1/32 of a

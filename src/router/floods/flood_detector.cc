@@ -166,8 +166,7 @@ void FloodDetector::add_to_group(const SampledFlow& flow, bool is_source) {
   if (++group.flow_count < kFlowsPerGroupTest << group.search_count) return;
   if (!group.usual_rate) {
     const int length = get_min_prefix_length(flow.key.ip_version);
-    group.usual_rate =
-        history_.estimate_usual_rate(make_flood_prefix(flow.key, is_source, length));
+    group.usual_rate = history_.estimate_usual_rate(make_flood_prefix(flow.key, is_source, length));
   }
   const double max_rate =
       std::max(kMinGroupFactor * *group.usual_rate, *group.usual_rate + get_min_rate());
@@ -215,7 +214,8 @@ void FloodDetector::add_suspect(const FloodPrefix& prefix) {
       owned_prefix_rate * std::min(kRecordsPerNewFlow, record_budget_ / (owned_rate + 1));
   const auto usual_rate = static_cast<float>(history_.estimate_usual_rate(prefix));
   const size_t index = &suspect - tracked_.data();
-  start_tracking(index, {prefix, usual_rate, usual_rate > 0 ? static_cast<uint32_t>(record_count) : 0}, 0);
+  start_tracking(index,
+                 {prefix, usual_rate, usual_rate > 0 ? static_cast<uint32_t>(record_count) : 0}, 0);
   matcher_.remove_prefixes(IndexSet{1} << index);
   matcher_.add_prefix(index, prefix);
 }

@@ -394,6 +394,14 @@ TEST(FloodKnownBugTest, IsolatesAFloodOfManyLengthsInItsFirstEpoch) {
   expect_missing_isolation(sources, 2);
 }
 
+// Expected failure: bug 1184 in docs/known-issues.md.
+TEST(FloodKnownBugTest, AVeryLargeRerouteOfOnePrefixIsNoFlood) {
+  FloodedRouter router(
+      {make_usual_source(0.5), {20.0 * kFloodTestBudget, kVictimSubnet, true, 1.8, 2, kOtherHops}});
+  router.run_epochs(2);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(router.get_floods().size(), 0), "");
+}
+
 TEST(FloodTest, ContextsLeaveOutAFloodEvenIfTheyOwnNothing) {
   FloodedRouter router({make_usual_source(2), make_flood(kVictimSubnet, 40)}, false);
   router.run_epochs(3);
