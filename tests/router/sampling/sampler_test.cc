@@ -152,15 +152,17 @@ TEST(SamplerTest, CountsFlowsOnContextsThatOwnNothing) {
   EXPECT_EQ(sampler.get_record_count(), 0);
 }
 
-TEST(SamplerTest, PacketPathDoesNotAllocateWhileItSplitsAndSheds) {
+// Offers 200 budgets of flows per epoch to one destination, and returns the sampler.
+Sampler shed_without_allocating(size_t ip_length) {
   Sampler sampler =
       create_sampler(1000, {{0, get_all_hashes()}, {1, get_all_hashes()}}, kDefaultLargeFlowShare);
   TestTraffic traffic;
   for (uint32_t index = 0; index < 200'000; ++index) {
-    traffic.add_packet(int64_t{100} * index, index % 3 == 0 ? index : index % 500, 100, index % 7);
+    traffic.add_packet(int64_t{100} * index, index % 3 == 0 ? index : index % 500, ip_length,
+                       index % 7);
   }
   const uint64_t allocation_count = get_allocation_count();
-  ASSERT_GT(allocation_count, 0);
+  EXPECT_GT(allocation_count, 0);
   for (size_t offset = 0; offset < traffic.packets.size(); offset += 10'000) {
     sampler.process_packets(std::span(traffic.packets).subspan(offset, 10'000));
   }
@@ -173,7 +175,17 @@ TEST(SamplerTest, PacketPathDoesNotAllocateWhileItSplitsAndSheds) {
   EXPECT_EQ(packet_count, std::ranges::count_if(traffic.packets, [](const Packet& packet) {
               return packet.next < 2;
             }));
-  EXPECT_LT(sampler.get_retained_share(), 0.1);
+  return sampler;
+}
+
+TEST(SamplerTest, PacketPathDoesNotAllocateWhileItSplitsAndSheds) {
+  EXPECT_LT(shed_without_allocating(1000).get_retained_share(), 0.1);
+}
+
+TEST(SamplerTest, PacketPathDoesNotAllocateWhileItSplitsAndShedsAFlood) {
+  const Sampler sampler = shed_without_allocating(100);
+  ASSERT_EQ(sampler.get_table().get_floods().size(), 2);  // One for each IP version.
+  EXPECT_LT(sampler.get_table().get_floods()[0].priority_threshold, kHashSpaceSize / 10);
 }
 
 }  // namespace
