@@ -91,9 +91,21 @@ void Uploader::add_group(int64_t now_us, std::vector<UploadObject> objects) {
   for (UploadObject& upload : objects) {
     const ObjectInfo info = make_object_info(upload);
     records.push_back({info, std::move(upload.object.content)});
-    const auto other = uploads_.find(info.id);
-    if (other != uploads_.end() && !other->second.early_content) {
-      drop_group(now_us, other->second.group_id, "a newer object has the same id");
+  }
+  // A router recovers an epoch that its predecessor had spooled just before it crashed.
+  const auto is_repeated = [&](const ObjectLocation& object) {
+    return std::ranges::any_of(records, [&](const ObjectRecord& record) {
+      return record.info.id == object.info.id && record.info.checksum == object.info.checksum;
+    });
+  };
+  for (const ObjectRecord& record : records) {
+    const auto other = uploads_.find(record.info.id);
+    if (other == uploads_.end() || other->second.early_content) continue;
+    const Spool::GroupId other_id = other->second.group_id;
+    if (std::ranges::all_of(spool_.get_groups().at(other_id).objects, is_repeated)) {
+      remove_group(other_id);
+    } else {
+      drop_group(now_us, other_id, "a newer object has the same id");
     }
   }
   start_group(now_us, spool_.add_group(std::move(records)));

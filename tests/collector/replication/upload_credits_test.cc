@@ -295,6 +295,23 @@ TEST_F(CreditedUploadTest, AcknowledgementsOfAnEarlyBatchDoNotCountForOtherConte
   EXPECT_EQ(get_result(make_manifest(kEpoch)), false);
 }
 
+// The router was killed after it had spooled the epoch, but before it removed the recovery files.
+TEST_F(CreditedUploadTest, ARecoveredEpochThatIsAlsoSpooledDoesNotFail) {
+  const std::vector<StoredObject> objects{make_batch(kEpoch, 0), make_manifest(kEpoch)};
+  isolate_node(kRouter);
+  upload_objects(objects);
+  run_for(kSecondUs);
+  start_writer(kRouter);
+  ASSERT_EQ(get_uploader().get_pending_count(), objects.size());
+  get_uploader().add_early_batch(now_us_, {objects[0]});
+  upload_objects(objects);
+  EXPECT_TRUE(results_.empty());
+  blocked_links_.clear();
+  run_for(2 * kSecondUs);
+  for (const StoredObject& object : objects) EXPECT_EQ(get_result(object), true);
+  EXPECT_EQ(disks_[kRouter].get_used_bytes("spool"), 0);
+}
+
 TEST_F(CreditedUploadTest, TheSpoolKeepsItsMinimumPeriodBeyondItsSize) {
   start_writer(
       kRouter,
