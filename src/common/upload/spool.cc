@@ -200,13 +200,31 @@ Spool::GroupId Spool::add_group(std::vector<ObjectRecord> records) {
 void Spool::remove_group(GroupId id) {
   groups_.erase(id);
   if (disk_ == nullptr) return;
-  submit_disk_task([id, tasks = tasks_by_unwritten_group_](Disk& disk) {
-    if (const auto entry = tasks->extract(id)) {
+  executor_->submit_task(
+      [disk = disk_, id, tasks = tasks_by_unwritten_group_] { remove_file(*disk, *tasks, id); },
+      [](int64_t) {});
+  remove_epoch_marker(id);
+}
+
+void Spool::remove_replaced_group(GroupId id) {
+  groups_.erase(id);
+  if (disk_ == nullptr) return;
+  // Whatever runs the task keeps `tasks` alive. A shared_ptr in its own entry would be a cycle.
+  run_after_spooling([disk = disk_, id, tasks = tasks_by_unwritten_group_.get()] {
+    remove_file(*disk, *tasks, id);
+  });
+  remove_epoch_marker(id);
+}
+
+void Spool::remove_file(Disk& disk, GroupTasks& tasks, GroupId id) {
+  try {
+    if (const auto entry = tasks.extract(id)) {
       for (const std::function<void()>& task : entry.mapped()) task();
     }
     disk.remove_path(get_group_path(id));
-  });
-  remove_epoch_marker(id);
+  } catch (const Error& error) {
+    log_error("{}", error.what());
+  }
 }
 
 void Spool::run_after_spooling(std::function<void()> task) {

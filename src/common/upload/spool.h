@@ -35,6 +35,8 @@ class Spool {
 
   GroupId add_group(std::vector<ObjectRecord> records);
   void remove_group(GroupId id);
+  // Keeps the file until the last added group is in its own file, or has been removed.
+  void remove_replaced_group(GroupId id);
   // Runs `task` on the executor once the last added group is in its file, or has been removed.
   void run_after_spooling(std::function<void()> task);
   // The executor must be idle.
@@ -58,6 +60,9 @@ class Spool {
   std::optional<GroupId> find_group_over_memory_limit(uint64_t max_bytes) const;
 
  private:
+  using GroupTasks = std::map<GroupId, std::vector<std::function<void()>>>;
+
+  static void remove_file(Disk& disk, GroupTasks& tasks, GroupId id);
   // Throws Error.
   Group read_group(GroupId id) const;
 
@@ -78,7 +83,6 @@ class Spool {
   // The file has no object of a later epoch. A marker file's name keeps each entry.
   std::map<GroupId, Epoch> last_epochs_;
   GroupId next_id_ = 0;
-  using GroupTasks = std::map<GroupId, std::vector<std::function<void()>>>;
   // Changed only by the executor's tasks.
   const std::shared_ptr<GroupTasks> tasks_by_unwritten_group_ = std::make_shared<GroupTasks>();
 };

@@ -94,7 +94,7 @@ void Uploader::replace_group(Spool::GroupId group_id,
         // The new file is written first. After a crash between both steps, it replaces the other.
         forget_group(group_id);
         add_group(end_us, std::move(*results));
-        spool_.remove_group(group_id);
+        spool_.remove_replaced_group(group_id);
       });
 }
 

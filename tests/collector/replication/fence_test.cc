@@ -197,6 +197,42 @@ TEST_F(PartialFenceTest, CutWaitsForAllThreeReplicasAndOutlastsARestart) {
   expect_saved_remainder();
 }
 
+// The file of the remainder ends after `free_bytes`, as it also does after a crash during its
+// write.
+class InterruptedCutTest : public PartialFenceTest, public testing::WithParamInterface<uint64_t> {};
+
+TEST_P(InterruptedCutTest, RestartedRouterSavesTheRemainder) {
+  isolate_node(kRouter);
+  upload_epoch();
+  disks_[kRouter].set_free_bytes(GetParam());
+  should_drop_message_ = [](NodeId source, const Message& message) {
+    return source == kRouter && !message.payload.empty();
+  };
+  blocked_links_.clear();
+  run_for(kTiming.epoch_us);
+  ASSERT_TRUE(read_saved_flows().empty());
+
+  disks_[kRouter].set_free_bytes(UINT64_MAX);
+  should_drop_message_ = nullptr;
+  start_router(/*key_id=*/1);
+  run_for(2 * kTiming.epoch_us);
+  expect_saved_remainder();
+  for (const auto& [id, is_saved] : results_) EXPECT_TRUE(is_saved) << id.sequence;
+  EXPECT_TRUE(disks_[kRouter].list_directory("spool").empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(FreeBytes, InterruptedCutTest, testing::Range<uint64_t>(0, 6000, 600));
+
+TEST_F(PartialFenceTest, FullDiskIsFreedOnceTheRemainderIsSaved) {
+  isolate_node(kRouter);
+  upload_epoch();
+  disks_[kRouter].set_free_bytes(0);
+  blocked_links_.clear();
+  run_for(2 * kTiming.epoch_us);
+  expect_saved_remainder();
+  EXPECT_TRUE(disks_[kRouter].list_directory("spool").empty());
+}
+
 TEST_F(PartialFenceTest, RouterWithoutTheHashKeySavesOnlyItsCounters) {
   start_router(/*key_id=*/2);
   upload_epoch();
