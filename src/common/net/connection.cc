@@ -25,6 +25,17 @@ constexpr size_t kMaxReadAheadBytes = size_t{32} << 10;
 constexpr size_t kMessageOverheadBytes = 256;
 // Asio writes each TLS record on its own, which would send short segments.
 constexpr size_t kMinCorkedBytes = size_t{32} << 10;
+// A client's first frame has this channel, and its own TCP endpoint as the header.
+constexpr uint16_t kEndpointChannel = UINT8_MAX;
+
+// A listener on an IPv6 socket sees an IPv4 address in its mapped form.
+std::string encode_endpoint(const asio::ip::tcp::endpoint& endpoint) {
+  const asio::ip::address address = endpoint.address();
+  const auto mapped = address.is_v6()
+                          ? address.to_v6()
+                          : asio::ip::make_address_v6(asio::ip::v4_mapped, address.to_v4());
+  return fmt::format("{} {}", asio::ip::address_v6(mapped.to_bytes()).to_string(), endpoint.port());
+}
 
 }  // namespace
 
@@ -113,7 +124,7 @@ void Connection::close_socket(const std::string& reason) {
 }
 
 void Connection::close_after_error(ErrorCode error) {
-  if (is_established_) has_peer_closed_ = error == asio::ssl::error::stream_truncated;
+  if (is_established_) has_peer_closed_ = is_direct_ && error == asio::ssl::error::stream_truncated;
   close_socket(error.message());
 }
 
@@ -180,13 +191,29 @@ void Connection::finish_handshake() {
   }
   check_peer_key();
   if (is_closed_) return;
-  peer_ = identity;
   release_ = get_negotiated_release(stream_.native_handle());
+  if (peer_ && release_ != Release::kVersion6) queue_local_endpoint();
+  peer_ = identity;
   is_established_ = true;
   stream_.next_layer().non_blocking(true);
   if (!queue_.empty()) write_next_message();
   asio::dispatch(observer_.get_executor(),
                  [self = shared_from_this()] { self->observer_.handle_open(self); });
+  read_prefix();
+}
+
+void Connection::queue_local_endpoint() {
+  ErrorCode error;
+  const SharedBytes endpoint(encode_endpoint(stream_.next_layer().local_endpoint(error)));
+  queued_bytes_ += sizeof(FramePrefix) + endpoint.size();
+  queue_.push_front({static_cast<Channel>(kEndpointChannel), endpoint});
+}
+
+// A proxy connects from another endpoint, and can send a FIN while the peer's process runs.
+void Connection::check_peer_endpoint() {
+  ErrorCode error;
+  is_direct_ = std::exchange(incoming_message_, {}).header.view() ==
+               encode_endpoint(stream_.next_layer().remote_endpoint(error));
   read_prefix();
 }
 
@@ -225,6 +252,7 @@ void Connection::continue_body(asio::mutable_buffer remainder) {
 // Small messages are read ahead. Otherwise each would wait for a turn of both threads, and on a
 // busy host a router's newest offer would wait for seconds behind its older ones.
 void Connection::deliver_message() {
+  if (incoming_prefix_.channel == kEndpointChannel) return check_peer_endpoint();
   const size_t size =
       kMessageOverheadBytes + incoming_message_.header.size() + incoming_message_.payload.size();
   undelivered_bytes_ += size;

@@ -58,7 +58,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void set_peer_index(uint16_t index) { peer_->index = index; }
   // Valid once the handshake has ended.
   Release get_release() const { return release_; }
-  // Valid once it has closed: the peer's kernel ended the stream in order.
+  // Valid once it has closed: the kernel of a directly connected client ended the stream in order.
   bool has_peer_closed() const { return has_peer_closed_; }
   const Address& get_remote_address() const { return remote_address_; }
 
@@ -83,6 +83,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void start_handshake(asio::ssl::stream_base::handshake_type type);
   void finish_handshake();
   void check_peer_key();
+  void queue_local_endpoint();
+  void check_peer_endpoint();
   void read_prefix();
   void read_body();
   void continue_body(asio::mutable_buffer remainder);
@@ -101,6 +103,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::vector<asio::ip::tcp::endpoint> endpoints_;  // The one being connected, then untried ones.
   bool is_established_ = false;
   bool is_closed_ = false;
+  bool is_direct_ = false;  // The client has stated the endpoint that this server sees.
   bool has_peer_closed_ = false;
   uint32_t received_segment_count_ = 0;
   int64_t last_segment_us_ = 0;  // When close_if_silent last saw that count change.

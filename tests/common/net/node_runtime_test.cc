@@ -151,7 +151,8 @@ TEST_F(NodeRuntimeTest, BothEndsLearnTheRelease) {
 class ReleaseTest : public NodeRuntimeTest {
  protected:
   // Exchanges one empty frame as a router that offers the ALPN list `protocols`.
-  ErrorCode exchange_frame(std::string_view protocols, uint16_t wire_version = 1) {
+  ErrorCode exchange_frame(std::string_view protocols, uint16_t wire_version = 1,
+                           bool awaits_close = false) {
     asio::io_context io_context;
     asio::ssl::context context = load_tls_context(deployment_.get_tls_files(kRouter));
     SSL_CTX_set_alpn_protos(context.native_handle(),
@@ -164,6 +165,9 @@ class ReleaseTest : public NodeRuntimeTest {
     stream.handshake(asio::ssl::stream_base::client, error);
     if (!error) stream.write_some(asio::buffer(frame), error);
     if (!error) stream.read_some(asio::buffer(frame), error);
+    if (error || !awaits_close) return error;
+    stream.next_layer().shutdown(asio::socket_base::shutdown_send);
+    while (!error) stream.read_some(asio::buffer(frame), error);
     return error;
   }
 
@@ -183,9 +187,45 @@ TEST_F(ReleaseTest, ALaterPeerSpeaksTheCommonRelease) {
 TEST_F(ReleaseTest, OnlyTheEndOfAProcessClosesAConnectionInOrder) {
   EXPECT_EQ(exchange_frame("", /*wire_version=*/2), asio::error::connection_reset);
   EXPECT_FALSE(server_.has_router_closed());
-  ASSERT_FALSE(exchange_frame(""));
+  // A client that ends with an unread reply sends a reset, so this may take several clients.
   const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + 30 * kSecondUs;
-  while (!server_.has_router_closed()) ASSERT_LT(read_clock_us(CLOCK_MONOTONIC), deadline_us);
+  while (!server_.has_router_closed()) {
+    ASSERT_LT(read_clock_us(CLOCK_MONOTONIC), deadline_us);
+    ASSERT_TRUE(EchoClient(deployment_).request_echo("x", 30 * kSecondUs));
+  }
+}
+
+// Release 0.6.0 also sends a FIN for a connection that its running process closes.
+TEST_F(ReleaseTest, AFinOfVersion6IsNotTheEndOfAProcess) {
+  EXPECT_EQ(exchange_frame("", /*wire_version=*/1, /*awaits_close=*/true),
+            asio::error::connection_reset);
+  EXPECT_FALSE(server_.has_router_closed());
+}
+
+TEST_F(ReleaseTest, AFinOfAProxyIsNotTheEndOfAProcess) {
+  using asio::ip::tcp;
+  asio::io_context io_context;
+  tcp::acceptor acceptor(io_context, {asio::ip::address_v4::loopback(), 0});
+  deployment_.collectors[0].address.port = acceptor.local_endpoint().port();
+  std::jthread client(
+      [this] { EXPECT_TRUE(EchoClient(deployment_).request_echo("x", 30 * kSecondUs)); });
+  tcp::socket client_socket = acceptor.accept();
+  tcp::socket server_socket(io_context);
+  server_socket.connect({asio::ip::address_v4::loopback(), address_.port});
+  // Returns the error that ends the stream of `source`.
+  const auto forward_stream = [](tcp::socket& source, tcp::socket& destination) {
+    std::array<char, 4096> bytes{};
+    ErrorCode error;
+    while (const size_t size = source.read_some(asio::buffer(bytes), error))
+      send(destination.native_handle(), bytes.data(), size, MSG_NOSIGNAL);
+    return error;
+  };
+  auto server_error = std::async(std::launch::async, forward_stream, std::ref(server_socket),
+                                 std::ref(client_socket));
+  forward_stream(client_socket, server_socket);
+  server_socket.shutdown(asio::socket_base::shutdown_send);
+  EXPECT_EQ(server_error.get(), asio::error::connection_reset);
+  EXPECT_FALSE(server_.has_router_closed());
 }
 
 TEST_F(ReleaseTest, RefusesAPeerWithoutACommonRelease) {
