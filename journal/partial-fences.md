@@ -74,6 +74,25 @@ a single silent core router unreplaceable under an overload, so it is lifted for
 A version that changes a fence waits for every shard, and all later ones waited for it. Sending it after a timeout would have been three lines, but the failed shard could then miss the fence's first epochs. The leader instead withdraws it
 after 3 s. The next version starts from the last sent one and names the withdrawn number, so that collectors and later leaders skip it.
 
+## Faults that a second check found
+
+Each lost records that no other router had.
+
+| Bug | Trigger | Fix |
+|--:|---|---|
+| 1160 | The remainder of a cut or split cannot be written, as on a full disk, and the router restarts. The original file was already deleted. | It stays until the remainder is on disk or saved. |
+| 1161 | A proxy sends a FIN for a live router, which then stays cut off. A running router of 0.6.0 sends one too. | A client states its endpoint, and a FIN counts only if the server sees the same. NAT cannot be told from a proxy, so it gets the first rule too. |
+| 1162 | A successor reaches only the collectors, and is cut off any time later. The leader still held the FIN against it. | A manifest of a later epoch cancels the evidence. |
+| 1163 | Routers are cut off just before a key rotation is sent. It moves no range, so it needs no acknowledgement, and the later fence cut hashes of the former key by ranges of the new one. | Such a router's ranges move whole or not at all, as in 0.6.0. |
+
+What remains of the wrong case is [bug 1164](bugs/1164-resumed-router-counts-as-ended.md).
+
+These held on real processes, with 20 routers of which three were cut off:
+
+- Seven runs with a partial fence, a flood, a surge, a wiped replica, three leader changes and, in most, router crashes within a second of the return. Five had two shards, one of which lost its quorum.
+- A shard that returns 0.2 to 0.6 s after the fence's or the return's version is withdrawn, followed by a leader change. No flow was missing, and no number was used twice.
+- An upgrade from 0.6.0 with a fence in force and a dead site, and then a partial fence with half of the routers on each release. The rows and the closed bill of the first epochs stayed the same.
+
 ## Not built
 
 A router that is cut off could hold every hash of its contexts as standby entries. A path inside a silent site would then gain an owner afterwards, and the edge routers' ranges could move.

@@ -216,8 +216,9 @@ RouterMode Leader::add_fence(int64_t now_us, RouterId router, Proposal& proposal
                                 !publisher_.has_unavailable_shard(now_us)
                           : !contains_router(get_newest_info().fenced_routers(), router),
       .is_stopped = continues_fence ? contains_router(current.get_info().stopped_routers(), router)
-                                    : routers_.get_state(router).is_stopped,
-      .is_divisible = can_cut_batches(router)};
+                                    : fencing_.has_stopped(router),
+      .is_divisible =
+          can_cut_batches(router) && fencing_.has_last_key(router, proposal.info.hash_keys())};
   const bool keeps_ranges = current.is_partly_fenced(router) && knows_ranges && !fence.is_candidate;
   const bool moves_ranges = !continues_fence || (!keeps_ranges && current.is_partly_fenced(router));
   proposal.info.add_fenced_routers(router);

@@ -69,6 +69,21 @@ bool Fencing::should_extend_fence(int64_t now_us, RouterId router) const {
          has_timed_out(now_us, router) && !rollout_.is_blocked(now_us);
 }
 
+// A successor may reach the collectors, but not this controller.
+bool Fencing::has_stopped(RouterId router) const {
+  const RouterState& state = routers_.get_state(router);
+  return state.is_stopped &&
+         last_manifest_epochs_[router] <=
+             config_.timing.get_epoch(state.last_report_us + state.clock_offset_us);
+}
+
+bool Fencing::has_last_key(RouterId router, const pb::HashKeySchedule& hash_keys) const {
+  constexpr uint32_t kFirstKeyId = 1;  // Before a rotation, even a router without a report has it.
+  const uint32_t key_id = get_hash_key_id(hash_keys, UINT64_MAX);
+  return key_id <= kFirstKeyId ||
+         key_id == get_hash_key_id(routers_.get_state(router).hash_keys, UINT64_MAX);
+}
+
 // A version for the boundary defers all later ones, so it is planned as late as its delivery
 // allows.
 int64_t Fencing::get_decision_us(int64_t now_us) const {

@@ -24,6 +24,11 @@ class Fencing {
   bool should_fence(int64_t now_us, RouterId router) const;
   // Whether it tries to move the ranges that the fenced `router` has kept, with such a cutover.
   bool should_extend_fence(int64_t now_us, RouterId router) const;
+  // Whether the process of `router` has ended, and no successor is known.
+  bool has_stopped(RouterId router) const;
+  // False if `router` may have missed a rotation to the last key of `hash_keys`. Its hashes then
+  // differ from the other routers', so its records cannot be cut by moved ranges.
+  bool has_last_key(RouterId router, const pb::HashKeySchedule& hash_keys) const;
 
  private:
   int64_t get_decision_us(int64_t now_us) const;

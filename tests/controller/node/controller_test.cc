@@ -510,6 +510,25 @@ TEST_F(ControllerTest, PartlyFencedRouterDelaysAKeyRotation) {
   EXPECT_FALSE(find_version("key_rotation"));
 }
 
+// Their hashes are those of the former key, which no moved range describes.
+TEST_F(ControllerTest, NoPartialFenceCutsTheRecordsOfRoutersThatMissedAKeyRotation) {
+  for (RouterId router = 0; router < kRouterCount; ++router)
+    cluster_->get_router(router).add_hash_key(2);
+  cluster_->run_epochs(0.1);
+  partition_routers({kCore, kSource, kTarget}, true);
+  request_hash_key(cluster_->get_etcd(), 2);
+  cluster_->run_epochs(3);
+  for (int index = 0; index < 8; ++index) {
+    cluster_->run_epochs(1);
+    const Epoch epoch = cluster_->get_epoch() - 1;
+    ASSERT_EQ(get_hash_key_id(cluster_->get_router(kCore).get_hash_keys(), epoch), 1);
+    ASSERT_EQ(get_hash_key_id(cluster_->get_router(kCore + 1).get_hash_keys(), epoch), 2);
+    const EpochSnapshotPointer snapshot = cluster_->get_store().read_local(epoch);
+    for (const auto& [id, content] : snapshot->objects)
+      EXPECT_FALSE(id.kind == ObjectKind::kFence && is_partial_fence(id)) << "epoch " << index;
+  }
+}
+
 TEST_F(ControllerTest, AllRangesOfStoppedProcessesMove) {
   for (const RouterId router : {kCore, kSource, kTarget})
     cluster_->stop_node({Role::kRouter, router});
@@ -520,6 +539,30 @@ TEST_F(ControllerTest, AllRangesOfStoppedProcessesMove) {
   }
   EXPECT_EQ(cluster_->compute_coverage({kTarget + 1, kCore, kTarget + 2}), 1);
   EXPECT_EQ(cluster_->compute_coverage({kSource, kCore + 1, kTarget}), 1);
+}
+
+// A known issue: the model's routers keep recording, as processes do that resume after a crash.
+TEST_F(ControllerTest, ResumedProcessKeepsTheRangesThatGainNoOwner) {
+  for (const RouterId router : {kCore, kSource, kTarget})
+    cluster_->stop_node({Role::kRouter, router});
+  cluster_->run_epochs(6);
+  const HashRanges refused =
+      get_refused_ranges(cluster_->get_epoch() - 1, {kSource, kCore, kTarget});
+  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(refused.empty()), "refused");
+}
+
+// The successors reach only the collectors, and later no server.
+TEST_F(ControllerTest, SuccessorThatHasSavedAManifestCountsAsSilent) {
+  const std::set<RouterId> routers = {kCore, kSource, kTarget};
+  for (const RouterId router : routers) cluster_->stop_node({Role::kRouter, router});
+  cluster_->run_epochs(2);
+  for (const RouterId router : routers) {
+    cluster_->get_store().write_quorum(
+        {{cluster_->get_epoch() - 1, ObjectKind::kManifest, router}, {}});
+  }
+  cluster_->run_epochs(6);
+  EXPECT_TRUE(find_version("fence"));
+  EXPECT_GT(run_epoch_and_check_paths(routers), 0);
 }
 
 TEST_F(ControllerTest, ProcessThatEndsDuringAPartitionCountsAsSilent) {
