@@ -13,10 +13,6 @@ namespace {
 // The writer of candidates may replace one at any time, so it is verified under this second name.
 constexpr const char* kAdoptedRunPath = "runs/candidate.partial";
 
-RunFilePointer open_unsaved_run(Disk& disk, const std::string& path) {
-  return open_disk_run_file(disk, path, disk.get_used_bytes(path) / kRunPageSize);
-}
-
 // The pipeline derives the candidate again.
 void remove_candidate(LocalStore& store, const Period& period) {
   store.get_disk().remove_path(period.candidate_path);
@@ -30,7 +26,7 @@ std::optional<RunSummary> find_candidate(LocalStore& store, const Period& period
   if (store.get_disk().get_used_bytes(period.candidate_path) == 0) return std::nullopt;
   try {
     RunSummary summary =
-        read_run_summary(open_unsaved_run(store.get_disk(), period.candidate_path));
+        read_run_summary(open_unsaved_run_file(store.get_disk(), period.candidate_path));
     if (!store.get_runs().contains_run(summary.name)) return summary;
     if (!store.get_runs().is_intact(summary.name)) return std::nullopt;
   } catch (const CorruptDataError& error) {
@@ -104,7 +100,7 @@ bool adopt_candidate(LocalStore& store, const Period& period, const RunName& nam
   disk.link_file(period.candidate_path, kAdoptedRunPath);
   try {
     disk.sync_file(kAdoptedRunPath);
-    const RunFilePointer file = open_unsaved_run(disk, kAdoptedRunPath);
+    const RunFilePointer file = open_unsaved_run_file(disk, kAdoptedRunPath);
     const bool is_agreed = read_run_summary(file).name == name;
     if (is_agreed) {
       verify_candidate(store, file, threads, stop);

@@ -26,7 +26,8 @@ RunName parse_peer_run_name(const std::string& text) {
 PageRanges write_valid_pages(LocalStore& store, const RunName& name, bool is_copy,
                              uint64_t first_page, std::string_view pages,
                              const PageRanges& missing_pages) {
-  PageRanges written_pages = intersect_ranges(find_valid_pages(pages, first_page), missing_pages);
+  PageRanges written_pages =
+      intersect_ranges(find_valid_pages(name.get_tag(), pages, first_page), missing_pages);
   for (const auto& [begin, end] : written_pages) {
     const std::string_view bytes =
         pages.substr((begin - first_page) * kRunPageSize, (end - begin) * kRunPageSize);
@@ -52,7 +53,7 @@ PageRanges verify_and_save_copy(LocalStore& store, const RunName& name,
   }
   if (PageRanges missing_pages = scan.list_damaged_pages(); !missing_pages.empty())
     return missing_pages;
-  if (read_run_summary(open_disk_run_file(disk, path, name.page_count)).name != name) {
+  if (read_run_summary(open_disk_run_file(disk, path, name)).name != name) {
     throw Error("{} has the content of another run", path);
   }
   store.get_runs().add_run(name, path);

@@ -25,8 +25,10 @@ std::string read_or_empty(Disk& disk, const std::string& path, uint64_t offset, 
 
 class DiskRunFile final : public RunFile {
  public:
-  DiskRunFile(Disk& disk, std::string path, uint64_t page_count, PageRepairer repair_page)
-      : disk_(disk),
+  DiskRunFile(Disk& disk, std::string path, uint64_t page_count, std::optional<RunTag> tag,
+              PageRepairer repair_page)
+      : RunFile(tag),
+        disk_(disk),
         path_(std::move(path)),
         page_count_(page_count),
         repair_page_(std::move(repair_page)) {}
@@ -50,28 +52,35 @@ class DiskRunFile final : public RunFile {
 
 }  // namespace
 
-RunFilePointer open_disk_run_file(Disk& disk, const std::string& path, uint64_t page_count,
+RunFilePointer open_disk_run_file(Disk& disk, const std::string& path, const RunName& name,
                                   PageRepairer repair_page) {
-  return std::make_shared<DiskRunFile>(disk, path, page_count, std::move(repair_page));
+  return std::make_shared<DiskRunFile>(disk, path, name.page_count, name.get_tag(),
+                                       std::move(repair_page));
 }
 
-PageRanges find_valid_pages(std::string_view pages, uint64_t first_page) {
+RunFilePointer open_unsaved_run_file(Disk& disk, const std::string& path) {
+  return std::make_shared<DiskRunFile>(disk, path, disk.get_used_bytes(path) / kRunPageSize,
+                                       std::nullopt, nullptr);
+}
+
+PageRanges find_valid_pages(RunTag tag, std::string_view pages, uint64_t first_page) {
   PageRanges valid_pages;
   for (uint64_t index = first_page; pages.size() >= kRunPageSize; ++index) {
-    if (is_valid_page(index, pages.substr(0, kRunPageSize)))
+    if (is_valid_page(tag, index, pages.substr(0, kRunPageSize)))
       valid_pages.push_back({index, index + 1});
     pages.remove_prefix(kRunPageSize);
   }
   return normalize_ranges(std::move(valid_pages));
 }
 
-RunScan::RunScan(const RunName& name) : name_(name), checksum_writer_(get_discarding_sink()) {}
+RunScan::RunScan(const RunName& name)
+    : name_(name), checksum_writer_(name.get_tag(), get_discarding_sink()) {}
 
 void RunScan::add_chunk(std::string_view pages) {
   const uint64_t end_page = get_chunk_end();
-  damaged_pages_ =
-      unite_ranges(damaged_pages_,
-                   subtract_ranges({{next_page_, end_page}}, find_valid_pages(pages, next_page_)));
+  damaged_pages_ = unite_ranges(
+      damaged_pages_, subtract_ranges({{next_page_, end_page}},
+                                      find_valid_pages(name_.get_tag(), pages, next_page_)));
   for (uint64_t page = next_page_; page < end_page && damaged_pages_.empty(); ++page) {
     const size_t size = kPagePayloadSize - (page + 1 == name_.page_count ? kRunTrailerSize : 0);
     checksum_writer_.append_payload(pages.substr((page - next_page_) * kRunPageSize, size));

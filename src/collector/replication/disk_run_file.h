@@ -1,8 +1,8 @@
 // Reads the pages of a run through a Disk.
 #pragma once
 
-#include "collector/replication/run_name.h"
 #include "collector/runs/run_file.h"
+#include "collector/runs/run_name.h"
 #include "common/base/hash_ranges.h"
 #include "common/storage/disk.h"
 
@@ -14,14 +14,16 @@ using PageRanges = HashRanges;  // The same set arithmetic applies to page index
 inline constexpr uint64_t kPagesPerChunk = 512;
 
 // `disk` must outlive the result. A page that the file lacks counts as damaged.
-RunFilePointer open_disk_run_file(Disk& disk, const std::string& path, uint64_t page_count,
+RunFilePointer open_disk_run_file(Disk& disk, const std::string& path, const RunName& name,
                                   PageRepairer repair_page = {});
+// For a run whose name is not known yet.
+RunFilePointer open_unsaved_run_file(Disk& disk, const std::string& path);
 
 // Those among `pages` that pass their checksum. The first has the index `first_page`.
-PageRanges find_valid_pages(std::string_view pages, uint64_t first_page);
+PageRanges find_valid_pages(RunTag tag, std::string_view pages, uint64_t first_page);
 
-// Follows a read of a whole run in chunks. A page of another run passes its own checksum, but
-// changes that of the content.
+// Follows a read of a whole run in chunks. A page of another run with an equal tag passes its own
+// checksum, but changes that of the content.
 class RunScan {
  public:
   explicit RunScan(const RunName& name);

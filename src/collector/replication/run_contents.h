@@ -4,8 +4,8 @@
 #include <map>
 #include <stop_token>
 
-#include "collector/replication/run_name.h"
 #include "collector/runs/run_file.h"
+#include "collector/runs/run_name.h"
 #include "common/base/parallel.h"
 #include "common/protocol/object_store.h"
 

@@ -53,11 +53,10 @@ bool SavedRuns::is_intact(const RunName& name) const {
 }
 
 RunFilePointer SavedRuns::open_file(const RunName& name, int64_t repair_timeout_us) {
-  RunFilePointer file =
-      open_disk_run_file(disk_, get_run_path(name), name.page_count,
-                         [this, name, repair_timeout_us](uint64_t page_index) {
-                           return repair_page(name, page_index, repair_timeout_us);
-                         });
+  RunFilePointer file = open_disk_run_file(
+      disk_, get_run_path(name), name, [this, name, repair_timeout_us](uint64_t page_index) {
+        return repair_page(name, page_index, repair_timeout_us);
+      });
   try {
     if (Run(file).get_content_checksum() == name.checksum) return file;
   } catch (const DamagedPageError&) {
@@ -102,8 +101,8 @@ std::string SavedRuns::read_chunk(const RunName& name, uint64_t first_page, uint
   end_page = std::min({end_page, first_page + kPagesPerChunk, name.page_count});
   if (first_page >= end_page) return {};
   std::string pages = read_pages(disk_, get_run_path(name), first_page, end_page);
-  const PageRanges damaged_pages =
-      subtract_ranges({{first_page, end_page}}, find_valid_pages(pages, first_page));
+  const PageRanges damaged_pages = subtract_ranges(
+      {{first_page, end_page}}, find_valid_pages(name.get_tag(), pages, first_page));
   if (!damaged_pages.empty())
     add_damage(name, unite_ranges(damaged_pages, find_absent_pages(name)));
   for (const auto& [begin, end] : intersect_ranges(

@@ -7,7 +7,7 @@
 #include <set>
 
 #include "collector/replication/disk_run_file.h"
-#include "collector/replication/run_name.h"
+#include "collector/runs/run_name.h"
 #include "common/protocol/object.h"
 
 namespace flowstitch::collector {

@@ -319,7 +319,7 @@ class EpochSorter {
 uint64_t write_epoch_run(const EpochRows& epoch, const RunWriterOptions& options,
                          const RunSink& sink) {
   const EpochScale scale{epoch.description.identity.epoch, epoch.epoch_us};
-  PageWriter pages(sink);
+  PageWriter pages(get_run_tag(hash_run_epoch(0, epoch.description)), sink);
   RunFooterWriter footer;
   EpochSorter sorter(epoch, options);
   for (const RunOrder order : kRunOrders) {

@@ -22,6 +22,9 @@ struct RunTrailer {
   std::array<char, 4> magic = kRunMagic;
   uint32_t version = kRunFormatVersion;
 };
+static_assert(sizeof(RunTrailer) - offsetof(RunTrailer, content_checksum) + kRunPageSize -
+                  kPagePayloadSize ==
+              kContentChecksumDistance);
 
 template <typename Value>
 std::vector<Value> read_array(ByteCursor& cursor, uint64_t count) {
@@ -54,6 +57,14 @@ const AddressRange* find_overlap(std::span<const AddressRange> ranges, const Num
 }
 
 }  // namespace
+
+uint64_t hash_run_epoch(uint64_t hash, const RunEpoch& epoch) {
+  for (const uint64_t value :
+       {epoch.identity.epoch, epoch.identity.digest, epoch.identity.previous_digest, epoch.revision,
+        epoch.timing_bounds, epoch.merge_rules_version})
+    hash = mix_hash(hash, value);
+  return hash;
+}
 
 uint64_t hash_batch_record(const FlowRecord& record, uint64_t repeat_count) {
   uint64_t hash = mix_hash(compute_flow_fingerprint(record.key), repeat_count);

@@ -36,6 +36,9 @@ struct RunEpoch {
   }
 };
 
+// Adds what determines the rows of `epoch` to `hash`, for a RunTag.
+uint64_t hash_run_epoch(uint64_t hash, const RunEpoch& epoch);
+
 struct RunBatch {
   BatchInfo info;
   uint64_t record_hash = 0;  // The sum of hash_batch_record over its records.

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <cerrno>
+#include <filesystem>
 
 #include "common/base/file_descriptor.h"
 #include "common/batch/numeric_key.h"
@@ -17,15 +18,17 @@ constexpr uint64_t kPagesPerRead = 32;
 // The kernel truncates a request to the device's read-ahead size, which is this by default.
 constexpr uint64_t kMaxPrefetchBytes = 128 << 10;
 
-uint64_t compute_page_checksum(uint64_t page_index, const char* payload) {
-  return mix_hash(XXH3_64bits(payload, kPagePayloadSize), page_index);
+uint64_t compute_page_checksum(RunTag tag, uint64_t page_index, const char* payload) {
+  return mix_hash(XXH3_64bits(payload, kPagePayloadSize), page_index) ^ tag;
 }
 
 class DiskRunFile final : public RunFile {
  public:
-  DiskRunFile(FileDescriptor file, PageRepairer repair_page)
-      : file_(std::move(file)),
-        size_(std::max<off_t>(lseek(file_.get(), 0, SEEK_END), 0)),
+  DiskRunFile(FileDescriptor file, const std::optional<RunName>& name, PageRepairer repair_page)
+      : RunFile(name ? std::optional(name->get_tag()) : std::nullopt),
+        file_(std::move(file)),
+        size_(name ? name->page_count * kRunPageSize
+                   : std::max<off_t>(lseek(file_.get(), 0, SEEK_END), 0)),
         repair_page_(std::move(repair_page)) {
     posix_fadvise(file_.get(), 0, 0, POSIX_FADV_RANDOM);
   }
@@ -76,7 +79,7 @@ class MemoryRunFile final : public RunFile {
 
 bool read_valid_page(const RunFile& file, uint64_t page_index, char* page) {
   return file.read_bytes(page_index * kRunPageSize, {page, kRunPageSize}) &&
-         is_valid_page(page_index, {page, kRunPageSize});
+         is_valid_page(file.get_tag(), page_index, {page, kRunPageSize});
 }
 
 // Calls `visit(page_index, page, is_valid)` for each page.
@@ -90,7 +93,7 @@ void visit_pages(const RunFile& file, uint64_t first_page, uint64_t page_count, 
     for (uint64_t index = 0; index < count; ++index, ++first_page) {
       char* page = &buffer[index * kRunPageSize];
       visit(first_page, page,
-            is_read ? is_valid_page(first_page, {page, kRunPageSize})
+            is_read ? is_valid_page(file.get_tag(), first_page, {page, kRunPageSize})
                     : read_valid_page(file, first_page, page));
     }
   }
@@ -98,10 +101,23 @@ void visit_pages(const RunFile& file, uint64_t first_page, uint64_t page_count, 
 
 }  // namespace
 
+// If the bytes are damaged, every page is invalid.
+RunTag RunFile::get_tag() const {
+  std::array<char, sizeof(uint64_t)> checksum;
+  if (tag_ == kUnknownTag && get_size() >= kRunPageSize &&
+      read_bytes(get_page_count() * kRunPageSize - kContentChecksumDistance, checksum)) {
+    tag_ = get_run_tag(load_value<uint64_t>(checksum.data()));
+  }
+  return static_cast<RunTag>(tag_);
+}
+
 RunFilePointer open_run_file(const std::string& path, PageRepairer repair_page) {
   FileDescriptor file(open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  if (file.get() >= 0)
-    return std::make_shared<DiskRunFile>(std::move(file), std::move(repair_page));
+  if (file.get() >= 0) {
+    return std::make_shared<DiskRunFile>(
+        std::move(file), parse_run_name(std::filesystem::path(path).filename().string()),
+        std::move(repair_page));
+  }
   if (errno == ENOENT || errno == ENOTDIR) return nullptr;
   throw Error("cannot open {}: {}", path, std::strerror(errno));
 }
@@ -110,9 +126,9 @@ RunFilePointer make_memory_run_file(SharedBytes bytes) {
   return std::make_shared<MemoryRunFile>(std::move(bytes));
 }
 
-bool is_valid_page(uint64_t page_index, std::string_view page) {
+bool is_valid_page(RunTag tag, uint64_t page_index, std::string_view page) {
   return page.size() == kRunPageSize && load_value<uint64_t>(page.data() + kPagePayloadSize) ==
-                                            compute_page_checksum(page_index, page.data());
+                                            compute_page_checksum(tag, page_index, page.data());
 }
 
 std::vector<uint64_t> find_damaged_pages(const RunFile& file, uint64_t first_page,
@@ -157,7 +173,7 @@ void prefetch_payload(const RunFile& file, uint64_t offset, uint64_t size) {
 }
 
 uint64_t PageWriter::compute_checksum() const {
-  return mix_hash(checksum_, XXH3_64bits(partial_page_.data(), partial_page_.size()));
+  return mix_hash(checksum_, XXH3_64bits(partial_page_.data(), partial_page_.size())) << 32 | tag_;
 }
 
 void PageWriter::append_payload(std::string_view payload) {
@@ -168,7 +184,7 @@ void PageWriter::append_payload(std::string_view payload) {
     partial_page_.clear();
     payload.remove_prefix(size);
     const uint64_t checksum =
-        compute_page_checksum(page_count_++, &pages_[pages_.size() - kPagePayloadSize]);
+        compute_page_checksum(tag_, page_count_++, &pages_[pages_.size() - kPagePayloadSize]);
     append_value(checksum, pages_);
     checksum_ = mix_hash(checksum_, checksum);
   }

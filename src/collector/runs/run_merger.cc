@@ -146,7 +146,9 @@ uint64_t merge_runs(std::span<const RunInput> inputs, const RunWriterOptions& op
   CHECK_INVARIANT(!runs.empty() && runs.rbegin()->first - runs.begin()->first < kMaxRunEpochSpan,
                   "{} epochs do not fit in a run", runs.size());
   const EpochScale scale{runs.begin()->first, runs.begin()->second->get_scale().epoch_us};
-  PageWriter pages(sink);
+  uint64_t hash = runs.size();  // Differs from the seed of write_epoch_run, whose encoding differs.
+  for (const auto& [epoch, run] : runs) hash = hash_run_epoch(hash, *run->find_epoch(epoch));
+  PageWriter pages(get_run_tag(hash), sink);
   RunFooterWriter footer;
   for (const RunOrder order : kRunOrders) {
     OrderWriter writer({order, scale}, options, pages, footer);

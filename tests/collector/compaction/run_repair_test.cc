@@ -50,7 +50,6 @@ TEST_F(RunRepairTest, RestoresARunThatIsRemovedWithOrWithoutARestart) {
   EXPECT_TRUE(wait_for_all_records(1));
 }
 
-// Each of its pages passes its own checksum.
 TEST_F(RunRepairTest, RepairsPagesOfAnotherRunAndDoesNotCopyThem) {
   save_period(kPeriodStart + kPeriodEpochCount, 1900);
   ASSERT_TRUE(compact_period() && compact_period(kPeriodStart + kPeriodEpochCount));

@@ -316,6 +316,22 @@ TEST_F(RunTest, EveryDamagedPageIsFoundAndNamed) {
   EXPECT_THROW(open_bytes(bytes_.substr(0, bytes_.size() - kRunPageSize)), CorruptDataError);
 }
 
+// The runs have the same epochs, and differ by one late batch.
+TEST_F(RunTest, APageOfAnotherRunIsDamaged) {
+  write_three_epochs(500);
+  const std::string other_bytes = bytes_;
+  save_batches(store_, {.epoch = kFirst, .incarnation = 6}, {draw_record(draw_key(), kFirst)});
+  write_run(merge_runs,
+            std::vector{write_epoch(kEpochs[0]), write_epoch(kEpochs[1]), write_epoch(kEpochs[2])});
+  for (uint64_t page = 0; page + 1 < other_bytes.size() / kRunPageSize; ++page) {
+    std::string damaged = bytes_;
+    damaged.replace(page * kRunPageSize, kRunPageSize, other_bytes, page * kRunPageSize,
+                    kRunPageSize);
+    const RunFilePointer file = make_memory_run_file(SharedBytes(damaged));
+    EXPECT_EQ(find_damaged_pages(*file, 0, file->get_page_count()), std::vector{page});
+  }
+}
+
 // The pages' checksums are valid, as they would be after a fault of the writer or of its memory.
 TEST_F(RunTest, VerificationFindsChangedRowsInValidPages) {
   const RunPointer run = write_three_epochs(500);
@@ -329,7 +345,7 @@ TEST_F(RunTest, VerificationFindsChangedRowsInValidPages) {
     changed[stripe.offset + random_() % stripe.size] ^= 1;
     std::string bytes;
     const RunSink sink = [&](std::string_view pages) { bytes += pages; };
-    PageWriter(sink).append_payload(changed);
+    PageWriter(run->get_file().get_tag(), sink).append_payload(changed);
     try {
       verify_run(*open_bytes(bytes));
     } catch (const CorruptDataError&) {

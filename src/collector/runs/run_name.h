@@ -10,6 +10,14 @@ namespace flowstitch::collector {
 
 inline constexpr const char* kRunDirectory = "runs";
 
+// A hash of what a run was written from. It is part of each page's checksum, so a page of another
+// run is invalid.
+using RunTag = uint32_t;
+
+inline RunTag get_run_tag(uint64_t content_checksum) {
+  return static_cast<RunTag>(content_checksum);
+}
+
 // Identifies the bytes of a run on every replica, even while they are unreadable.
 struct RunName {
   Epoch first = 0;
@@ -18,6 +26,7 @@ struct RunName {
   uint64_t checksum = 0;
 
   auto operator<=>(const RunName&) const = default;
+  RunTag get_tag() const { return get_run_tag(checksum); }
   bool overlaps_epochs(Epoch first_epoch, Epoch last_epoch) const {
     return first <= last_epoch && first_epoch <= last;
   }

@@ -1,4 +1,4 @@
-#include "collector/replication/run_name.h"
+#include "collector/runs/run_name.h"
 
 #include <fmt/format.h>
 
