@@ -136,6 +136,16 @@ bool TotalsUpdater::lacks_router(const TotalsHeader& saved) const {
                              });
 }
 
+// A restore can lose objects of an epoch whose totals stay. A merge of the next epoch would then
+// count the packets again that both have recorded.
+bool TotalsUpdater::lacks_billed_objects(const EpochSnapshot& snapshot, uint64_t billed_digest) {
+  if (snapshot.digest == billed_digest) return false;
+  const std::shared_ptr<const DayHeaders> saved = store_.read_day_headers(snapshot.epoch);
+  const auto header = saved->by_epoch.find(snapshot.epoch);
+  return header != saved->by_epoch.end() && header->second.digest == billed_digest &&
+         !has_inputs_of(header->second, snapshot);
+}
+
 // The order of the reads matters. Objects only accumulate, so coverage that is read before the
 // flows holds for them, and digests that are read first reveal any later change.
 std::optional<pb::EpochTotals> TotalsUpdater::compute_totals(Epoch epoch, AccountTable& table,
@@ -152,6 +162,9 @@ std::optional<pb::EpochTotals> TotalsUpdater::compute_totals(Epoch epoch, Accoun
   totals.set_object_count(snapshot.objects.size());
   totals.set_witness_id(select_witness_id(snapshot));
   if (saved != nullptr && !has_inputs_of(*saved, snapshot)) return std::nullopt;
+  if (saved != nullptr && snapshots.size() == 2 &&
+      lacks_billed_objects(*snapshots.front(), saved->previous_digest))
+    return std::nullopt;
   const bool is_unchanged =
       saved != nullptr && has_current_rules(*saved) &&
       has_same_inputs(*saved, totals.digest(), totals.previous_digest(), table);

@@ -41,6 +41,7 @@ class TotalsUpdater {
                        AccountTable& table) const;
   bool has_current_rules(const TotalsHeader& saved) const;
   bool lacks_router(const TotalsHeader& saved) const;
+  bool lacks_billed_objects(const EpochSnapshot& snapshot, uint64_t billed_digest);
   // Empty if `saved`, which may be null, should stay.
   std::optional<pb::EpochTotals> compute_totals(Epoch epoch, AccountTable& table,
                                                 const TotalsHeader* saved);

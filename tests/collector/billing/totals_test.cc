@@ -10,6 +10,7 @@
 #include "common/protocol/manifest.pb.h"
 #include "tests/collector/billing/billing_fixture.h"
 #include "tests/support/lagging_store.h"
+#include "tests/support/record_builder.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -212,6 +213,34 @@ TEST_F(TotalsTest, RecomputesTotalsThatAnOutdatedWriterReplacesDuringTheRequest)
     BillingStore(shards_[0].store, kTiming).write_totals(outdated.totals(0), /*sequence=*/5);
   };
   EXPECT_EQ(read_columns({"customer", "outbound_bytes", "missing_epoch_count"}), "b,600,0\n");
+}
+
+// An archive that was written without the backup lock can lack the batches of any epoch.
+TEST_F(TotalsTest, APacketIsBilledOnceAfterARestoreLosesItsRecordOfTheFormerEpoch) {
+  register_table("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
+  MemoryObjectStore& store = shards_[0].store;
+  const auto save_packet = [&](Epoch epoch, RouterId router, uint16_t port, int64_t offset_us) {
+    const int64_t time_us = kTiming.get_end_us(kFirstEpoch) + offset_us;
+    const FlowKey key{parse_ip_address("10.0.0.1")->address,
+                      parse_ip_address("1.1.1.1")->address,
+                      port,
+                      80,
+                      6,
+                      4};
+    FlowRecord record{.key = key, .context = {.router = router}};
+    const auto ttl = static_cast<uint8_t>(64 - router);
+    record.parts[0] = {{1, 100, time_us, time_us}, {.min = ttl, .max = ttl}};
+    save_batches(store, {.epoch = epoch, .sequence = port}, {record});
+  };
+  save_packet(kFirstEpoch, 0, 1, -kSecondUs);
+  save_packet(kFirstEpoch, 0, 2, -1);
+  save_packet(kFirstEpoch + 1, 1, 2, 1);
+  now_us_ = kTiming.get_end_us(kFirstEpoch + 2);
+  ASSERT_EQ(read_columns({"outbound_bytes"}), "200\n");
+
+  store.remove_epoch(kFirstEpoch);
+  save_packet(kFirstEpoch, 0, 1, -kSecondUs);
+  EXPECT_EQ(read_columns({"outbound_bytes"}), "200\n");
 }
 
 TEST_F(TotalsTest, KeepsTotalsOfDeletedFlowsIfSomeEpochsAreRecordedAgain) {

@@ -1,4 +1,5 @@
 // Compares runs with the merged batches from which they were written.
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -7,6 +8,7 @@
 #include "collector/merge/merge_service.h"
 #include "collector/runs/run_records.h"
 #include "collector/runs/run_search.h"
+#include "common/base/file.h"
 #include "common/batch/batch_reader.h"
 #include "tests/collector/merge/merged_rows.h"
 #include "tests/support/memory_object_store.h"
@@ -330,6 +332,44 @@ TEST_F(RunTest, APageOfAnotherRunIsDamaged) {
     const RunFilePointer file = make_memory_run_file(SharedBytes(damaged));
     EXPECT_EQ(find_damaged_pages(*file, 0, file->get_page_count()), std::vector{page});
   }
+}
+
+TEST_F(RunTest, TheNameOfASavedRunDeterminesItsSizeAndPages) {
+  const RunPointer run = write_three_epochs(500);
+  const RunName name{kEpochs.front(), kEpochs.back(), run->get_file().get_page_count(),
+                     run->get_content_checksum()};
+  const TemporaryDirectory directory;
+  const std::string path = fmt::format("{}/{}", directory.get_path(), format_run_name(name));
+  write_file(path, bytes_ + std::string(5000, 'x'));
+  EXPECT_NO_THROW(verify_run(collector::Run(open_run_file(path))));
+
+  write_epoch(kFirst);
+  write_file(path, bytes_);
+  EXPECT_EQ(find_damaged_pages(*open_run_file(path), 0, name.page_count).size(), name.page_count);
+}
+
+// Expected failure: bug 1220 of docs/known-issues.md.
+TEST_F(RunTest, AScanOfOneEpochReadsOnlyItsShareOfTheRun) {
+  struct CountingFile final : RunFile {
+    uint64_t get_size() const override { return file->get_size(); }
+    bool read_bytes(uint64_t offset, std::span<char> output) const override {
+      byte_count += output.size();
+      return file->read_bytes(offset, output);
+    }
+
+    RunFilePointer file;
+    mutable uint64_t byte_count = 0;
+  };
+  write_three_epochs(20'000);
+  const auto count_read_bytes = [&](std::span<const Epoch> epochs) {
+    const auto counter = std::make_shared<CountingFile>();
+    counter->file = make_memory_run_file(SharedBytes(bytes_));
+    EXPECT_FALSE(search_rows(collector::Run(counter), epochs, {}).empty());
+    return counter->byte_count;
+  };
+  const uint64_t epoch_bytes = count_read_bytes(std::span(kEpochs).first(1));
+  const uint64_t total_bytes = count_read_bytes(kEpochs);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(epoch_bytes, total_bytes * 2 / 3), "epoch_bytes");
 }
 
 // The pages' checksums are valid, as they would be after a fault of the writer or of its memory.
