@@ -93,8 +93,9 @@ class IngressCounter {
     const std::lock_guard lock(mutex_);
     counts_.matching_flow_count += rows.size();
     for (const auto& [flow, ingress] : flows) {
-      counts_.estimates[{ingress, sample->get_port_name(flow->ingress_port)}].add_estimate(
-          {1, flow->ingress_weight, compute_added_variance(*flow)});
+      const IngressPoint point{ingress, sample->get_port_name(flow->ingress_port)};
+      counts_.estimates[point].add_estimate(
+          {1, flow->ingress_weight, compute_added_variance(*flow, point)});
     }
   }
 
@@ -106,20 +107,33 @@ class IngressCounter {
   IngressCounts take_counts() { return std::move(counts_); }
 
  private:
-  // A flow that lasts n epochs is sampled in all of them or in none, so it has n^2 times the
-  // variance of one row. Flows beyond the tracking limit count as independent rows.
-  double compute_added_variance(const AuditFlow& flow) {
-    const bool is_tracked =
-        row_counts_.size() < kMaxTrackedFlowCount || row_counts_.contains(flow.fingerprint);
-    const double earlier_row_count = is_tracked ? row_counts_[flow.fingerprint]++ : 0;
-    return (2 * earlier_row_count + 1) * flow.ingress_weight * (flow.ingress_weight - 1);
+  // The rows of one flow at one ingress point. They are sampled together, so n rows of equal weight
+  // have n^2 times the variance of one. The sums do not depend on the order of the scan.
+  struct FlowWeights {
+    double sum = 0;
+    uint32_t row_count = 0;
+
+    double compute_variance() const { return sum * (sum - row_count); }
+  };
+
+  // Flows beyond the tracking limit count as independent rows.
+  double compute_added_variance(const AuditFlow& flow, const IngressPoint& point) {
+    const uint64_t key =
+        mix_hash(mix_hash(flow.fingerprint, point.first), std::hash<std::string>()(point.second));
+    FlowWeights untracked;
+    FlowWeights& weights = weights_.size() < kMaxTrackedFlowCount || weights_.contains(key)
+                               ? weights_[key]
+                               : untracked;
+    const double former_variance = weights.compute_variance();
+    weights = {weights.sum + flow.ingress_weight, weights.row_count + 1};
+    return weights.compute_variance() - former_variance;
   }
 
   SampleCache samples_;
   IngressResolver resolver_;
   std::mutex mutex_;
   IngressCounts counts_;
-  std::unordered_map<uint64_t, uint32_t> row_counts_;  // By fingerprint.
+  std::unordered_map<uint64_t, FlowWeights> weights_;
 };
 
 }  // namespace

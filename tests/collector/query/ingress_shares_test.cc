@@ -15,7 +15,9 @@ constexpr uint32_t kIngressAuditLevel = 2;
 
 // Of every four flows, two enter at port east of router 0, one at its port west, and one at router
 // 1. Router 2 records all of them. Each flow lasts both epochs.
-void save_measured_flows(ShardedApi& api, uint16_t shard_count, uint64_t seed) {
+void save_measured_flows(ShardedApi& api, uint16_t shard_count, uint64_t seed,
+                         std::array<uint32_t, 2> audit_levels = {kIngressAuditLevel,
+                                                                 kIngressAuditLevel}) {
   const Timing timing;
   const uint32_t hops = pack_hops(kNoRouter, 2);
   for (const Epoch epoch : {ShardedApi::kFirstEpoch, ShardedApi::kFirstEpoch + 1}) {
@@ -23,7 +25,8 @@ void save_measured_flows(ShardedApi& api, uint16_t shard_count, uint64_t seed) {
     std::vector<FlowRecord> records;
     std::mt19937_64 random(seed);
     for (const RouterId ingress : {0, 1}) {
-      router::TrafficMeter meter({timing, kIngressAuditLevel, {"", "east", "=west"}}, 1);
+      router::TrafficMeter meter(
+          {timing, audit_levels[epoch - ShardedApi::kFirstEpoch], {"", "east", "=west"}}, 1);
       meter.start_epoch(timing.get_start_us(epoch));
       meter.set_context_count(1);
       for (uint32_t index = 0; index < kIngressFlowCount; ++index) {
@@ -88,6 +91,15 @@ TEST(IngressSharesTest, DoNotDependOnTheShardCount) {
       "ingress_router,ingress_port,share,share_low,share_high,flows,sampled_flows\na,east,0."))
       << text;
   EXPECT_NE(text.find("\na,'=west,"), std::string::npos);
+}
+
+// Batches, runs and threads deliver the rows of a flow in different orders.
+TEST(IngressSharesTest, DoNotDependOnTheOrderOfAFlowsWeights) {
+  ShardedApi rising(1);
+  ShardedApi falling(1);
+  save_measured_flows(rising, 1, 1, {1, 3});
+  save_measured_flows(falling, 1, 1, {3, 1});
+  EXPECT_EQ(fetch_ingress_rows(rising, "any"), fetch_ingress_rows(falling, "any"));
 }
 
 // The routers form the line 0 - 1 - 2, and router 2 lists flows that it received from router 1.
