@@ -49,7 +49,8 @@ These bugs passed all of that:
 - **A repeated upload of a replaced batch was refused,** because the stub has another checksum. The router would have withheld its manifest
   for good. The benchmark found it by reusing an id. The size in the run's list is compared now.
 - **A page of another run passes its checksum,** which depends only on its index. A copy could have mixed two runs, and a swapped file was never
-  repaired. Scans now also compute the checksum of the content. A query does not, so it finds such a page only if decoding fails.
+  repaired. Scans now also compute the checksum of the content. Queries did not, and failed on that replica until its next scrub, so each page's checksum
+  now includes a tag of the run's inputs.
 - A refill omitted cache files above 16 MB, and then computed the hour's rollups again: 17 CPU s instead of 2.
 - After saving a run, the compactor revisited the next period even if that was not due.
 - The size limit reserved room for two of the largest recent epochs, and took an hour's run in a cache directory for one.
@@ -57,6 +58,18 @@ These bugs passed all of that:
 
 A real cluster of 0.6.0 with route changes (218,026 records of 207,400 flows) was upgraded node by node. No run was saved while one old replica ran.
 Flows, records, groups, ingress shares and the matrix stayed equal from 0.6.0 through compaction and a refill, and so did the coverage between the last three.
+
+### On data of real routers
+
+Two testbed runs of 80 epochs, with 10 routers, two shards, IPv6, a flood, a surge, route changes and router faults, gave about 280,000 flows each.
+800 random filters, groupings, orders and series on their runs agreed with a Python model of the rows. All fixed requests were compared across
+compaction and the refill of all six replicas. Further trials covered an old disk that returns, damage on two and three replicas, two full disks,
+and both retention limits. They found two bugs:
+
+- **The intervals of `--ingress` changed with compaction.** The variance weighted a flow's rows by their order in the scan, which matters once
+  its weights differ between epochs. In the unit test, one interval was 0.11 or 0.17 wide. It is now a function of the weights' sum and count.
+- **A bill rose after the restore of an unlocked archive.** A lost epoch keeps its totals, but the next one was merged again without it,
+  and counted their common packets. Its totals now stay too. The loss itself appears as `missing_batch` or `no_manifest` with coverage 0.
 
 ## Measurements
 

@@ -45,11 +45,11 @@ class RunTest : public testing::Test {
         .get_flow_key();
   }
 
+  // The hop -2 is a discard or, as the previous hop, marks a translation record.
   FlowRecord draw_record(const FlowKey& key, Epoch epoch) {
     const auto draw_hop = [&] { return static_cast<RouterId>(random_() % 5 - 2); };
     FlowRecord record{key,
-                      {static_cast<RouterId>(random_() % 4 - 1),
-                       static_cast<RouterId>(random_() % 3), draw_hop()},
+                      {draw_hop(), static_cast<RouterId>(random_() % 3), draw_hop()},
                       static_cast<uint8_t>(random_()),
                       static_cast<uint32_t>(random_() % 50 == 0 ? random_() : epoch % 7)};
     record.parts.resize(random_() % 8 == 0 ? 1 + random_() % kMaxPartCount : 1);
