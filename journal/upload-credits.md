@@ -66,9 +66,43 @@ in all runs, and in those marked `*` a replica got only 0.3 to 0.5 cores. The ru
 | The same `*` | 32 | 5.8, 15 | 32 | 0.7 |
 | The same, with 0.85 cores per replica | 32 | 4.6, 7.6 | 8.2 | 1.0 |
 
-No router logged a connection timeout, against 1,312 with release 0.6.0. **Twice the usual time was not reached.** What remains:
+No router logged a connection timeout, against 1,312 with release 0.6.0. **These changes did not reach twice the usual time.** What remained:
 
 - The collectors return 2 s before the epoch's end, and 400 handshakes take about 2 CPU seconds on each. Routers were still connecting 1 to 3 s after the end.
 - A restarted replica acknowledges an epoch only once its catch-up has compared it, which waits for the batches that a peer had by then.
 - The backlog fills the whole window until the next epoch's offers arrive. A smaller window for it would help a replica that is short of CPU time; that was not tried.
 - Merges, indexes and requested reports of the backlog share the cores with the newest epoch's. Its report came 0.6 to 17 s after its last upload.
+
+### The backlog pauses during a close
+
+A profile of one replica showed that the order of the queues is not enough. The backlog had two seconds to fill the window before the newest epoch's offers existed, and its
+decryption, writes and indexes then shared the cores with that epoch. The handshakes took only about 1 CPU second. So earlier epochs now get 8 MiB per close, and the event loop accepts
+all queued connections at once. The two changes were measured only together.
+
+Seconds from the end of the first epoch after the return, in single runs. The usual time is that of the run's first epoch. The outage is 100 s, and 120 s in the last row.
+
+| Routers | Code | Load average on 32 cores | Last router saved | Complete report | Usual report | The backlog's last report, after the return |
+|--:|---|--:|--:|--:|--:|--:|
+| 120 | Before | 100 | 1.0 | 2.12 | 0.34 | 3.6 |
+| 120 | A pause of fixed length | 90 | 0.3 | 0.41 | 0.57 | 15 |
+| 120 | The pause, prolonged by uploads | 65 | 0.3 | 0.34 | 0.59 | 15 |
+| 400 | Before | 300 | 54 | 63 | 2.66 | 72 |
+| 400 | Before | 105 | 5.9 | 6.75 | 1.30 | 14 |
+| 400 | Before | 43 | 1.0 | 3.10 | 0.68 | |
+| 400 | A pause of fixed length | 170 | 27 | 35 | 0.68 | |
+| 400 | A pause of fixed length | 135 | 6.8 | 9.55 | 2.88 | 19 |
+| 400 | The pause, prolonged by uploads | 105 | 2.5 | 4.29 | 1.33 | |
+| 400 | The same, in the unchanged scenario | 55 | 0.5 | 1.42 | 0.67 | 19 |
+
+- **A fixed pause ended too early on a saturated host,** so each upload of the closing epoch now prolongs it, to at most half an epoch.
+- **The backlog takes longer.** With epochs of 10 s it has at most half of the time, and with 60 s about three quarters.
+- **In the last run the upload took its usual time, and the report 0.9 s more.** The replicas used 17 CPU seconds in those two seconds. The testbed requests the reports of all
+  missed epochs meanwhile, which is the probable cause; that was not profiled.
+- **A saturated host still collapses.** In the run of 35 s, two replicas connected to each other only 5 s after their start, and caught up half a minute later.
+  A replica acknowledges nothing in an epoch before that epoch's catch-up. Connecting to the peers before accepting routers might avoid it.
+
+## A crash between an early batch and its checkpoint
+
+The successor encodes that batch again, so the checkpoint must determine its content. It held only the number of shards, and a successor that knew a postponement, or fewer
+shards, gave the id another content. It now holds each shard's first epoch. Uploading only checkpointed batches was rejected, because the first one would wait for half of the table.
+A release that changes the encoder's output must therefore not continue a closed epoch of an earlier one under the same sequence numbers.
