@@ -80,7 +80,7 @@ Each lost records that no other router had.
 
 | Bug | Trigger | Fix |
 |--:|---|---|
-| 1160 | The remainder of a cut or split cannot be written, as on a full disk, and the router restarts. The original file was already deleted. | It stays until the remainder is on disk or saved. |
+| 1160 | The remainder of a cut or split, or the counters of a refused epoch, cannot be written, as on a full disk, and the router restarts. The original file was already deleted. | It stays until its replacement is on disk or saved. |
 | 1161 | A proxy sends a FIN for a live router, which then stays cut off. A running router of 0.6.0 sends one too. | A client states its endpoint, and a FIN counts only if the server sees the same. NAT cannot be told from a proxy, so it gets the first rule too. |
 | 1162 | A successor reaches only the collectors, and is cut off any time later. The leader still held the FIN against it. | A manifest of a later epoch cancels the evidence. |
 | 1163 | Routers are cut off just before a key rotation is sent. It moves no range, so it needs no acknowledgement, and the later fence cut hashes of the former key by ranges of the new one. | Such a router's ranges move whole or not at all, as in 0.6.0. |

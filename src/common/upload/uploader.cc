@@ -347,6 +347,8 @@ void Uploader::finish_group(int64_t now_us, Spool::GroupId group_id) {
       const SharedBytes content = spool_.read_content(group_id, index).value_or(SharedBytes());
       if (const auto manifest = make_counter_manifest({id, content}, !progress.has_refused_batch)) {
         add_group(now_us, {UploadObject{*manifest}});
+        forget_group(group_id);
+        return spool_.remove_replaced_group(group_id);
       }
     } catch (const Error& error) {
       progress.finished_us = now_us;

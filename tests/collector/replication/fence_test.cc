@@ -233,6 +233,26 @@ TEST_F(PartialFenceTest, FullDiskIsFreedOnceTheRemainderIsSaved) {
   EXPECT_TRUE(disks_[kRouter].list_directory("spool").empty());
 }
 
+TEST_F(PartialFenceTest, CountersOfRefusedBatchesOutlastAFullDiskAndARestart) {
+  save_fence(make_fence(kEpoch, /*is_complete=*/true));
+  isolate_node(kRouter);
+  upload_epoch();
+  disks_[kRouter].set_free_bytes(0);
+  should_drop_message_ = [](NodeId source, const Message& message) {
+    return source == kRouter && !message.payload.empty();
+  };
+  blocked_links_.clear();
+  run_for(kTiming.epoch_us);
+  ASSERT_EQ(get_result(batch_), false);
+
+  disks_[kRouter].set_free_bytes(UINT64_MAX);
+  should_drop_message_ = nullptr;
+  start_router(/*key_id=*/1);
+  run_for(2 * kTiming.epoch_us);
+  EXPECT_TRUE(read_quorum(0).contains({kEpoch, ObjectKind::kManifest, kRouter.index, 1, 1}));
+  EXPECT_TRUE(disks_[kRouter].list_directory("spool").empty());
+}
+
 TEST_F(PartialFenceTest, RouterWithoutTheHashKeySavesOnlyItsCounters) {
   start_router(/*key_id=*/2);
   upload_epoch();
