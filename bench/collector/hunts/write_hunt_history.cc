@@ -171,8 +171,8 @@ class HistoryWriter {
     // It takes one thread, so the next hour need not wait.
     rollup_task_ = std::async(std::launch::async, [=, this] {
       measure_step("address_rollup", 1, [&] {
-        write_address_rollup(runs, metadata, options.memory_bytes,
-                             prepare_path(locate_hour_file(kAddressRollup, first)), {});
+        write_address_rollup(runs, metadata, {.memory_bytes = options.memory_bytes},
+                             prepare_path(locate_hour_file(kAddressRollup, first)));
       });
     });
     std::filesystem::create_directories(directory_ / kRunDirectory);
@@ -248,7 +248,7 @@ class HistoryWriter {
     if (form_ == "batches") return {};
     measure_step("flow_rollup", 1, [&] {
       SortedFileWriter writer(prepare_path(locate_epoch_file(kFlowRollup, epoch)));
-      write_flow_rollup(merged, {}, writer);
+      write_flow_rollup(merged, {}, {}, writer);
       writer.finish_file(encode_index_metadata(
           kFlowRollup, {Timing().epoch_us, {identity}, pack_timing_bounds({})}));
     });

@@ -1,5 +1,8 @@
 #include "collector/compaction/run_verification.h"
 
+#include <numeric>
+#include <utility>
+
 #include "collector/runs/run_records.h"
 #include "common/base/cancellation.h"
 #include "common/batch/batch_reader.h"
@@ -13,11 +16,20 @@ RunBatch describe_stored_batch(std::string_view content) {
   RunBatch batch{.info = reader.get_info(),
                  .record_count = reader.get_record_count(),
                  .has_ttls = reader.has_ttls()};
-  const std::vector<FlowRecord> records = decode_batch(content);
+  reader.load_all_sections();
+  // Each record allocates its parts, so all blocks share the records.
+  std::vector<FlowRecord> records(std::min<size_t>(kBlockSize, batch.record_count));
+  std::array<uint32_t, kBlockSize> rows;
+  FlowKey previous_key{.ip_version = 0};
   uint64_t repeat_count = 0;
-  for (size_t row = 0; row < records.size(); ++row) {
-    repeat_count = row > 0 && records[row].key == records[row - 1].key ? repeat_count + 1 : 0;
-    batch.record_hash += hash_batch_record(records[row], repeat_count);
+  for (uint32_t begin = 0; begin < batch.record_count; begin += kBlockSize) {
+    const size_t count = std::min<size_t>(kBlockSize, batch.record_count - begin);
+    std::iota(rows.begin(), rows.end(), begin);
+    reader.read_records({rows.data(), count}, records.data());
+    for (const FlowRecord& record : std::span(records).first(count)) {
+      repeat_count = std::exchange(previous_key, record.key) == record.key ? repeat_count + 1 : 0;
+      batch.record_hash += hash_batch_record(record, repeat_count);
+    }
   }
   return batch;
 }

@@ -11,9 +11,12 @@
 #include "collector/index/flow_rollup.h"
 #include "collector/runs/block_decoder.h"
 #include "common/base/cancellation.h"
+#include "common/base/huge_pages.h"
 
 namespace flowstitch::collector {
 namespace {
+
+constexpr size_t kBucketsPerSortTask = 256;
 
 // An address may have several.
 struct AddressEntry {
@@ -25,7 +28,7 @@ struct AddressEntry {
 // endpoint of each flow once.
 void sum_leading_addresses(const Run& run, RunOrder order, const StripeEntry& entry,
                            std::span<const uint8_t> is_epoch_taken, BlockDecoder& decoder,
-                           std::deque<AddressEntry>& entries) {
+                           std::vector<AddressEntry>& entries) {
   using enum ColumnGroup;
   StripeReader stripe(run.get_file(), order, entry);
   stripe.load_groups(stripe.list_blocks(), get_group_bit(kTcpFlags) - 1);
@@ -46,18 +49,22 @@ void sum_leading_addresses(const Run& run, RunOrder order, const StripeEntry& en
   }
 }
 
-void write_address_tables(const std::deque<AddressEntry>& entries, SortedFileWriter& writer) {
+void write_address_tables(const std::deque<AddressEntry>& entries, const ThreadOptions& threads, SortedFileWriter& writer) {
   const auto get_bucket = [](const AddressEntry& entry) {
     return compute_bucket(hash_address(0, entry.address), kSavedBucketSeed);
   };
   std::vector<uint32_t> ends(kBucketCount);
   for (const AddressEntry& entry : entries) ++ends[get_bucket(entry)];
   std::exclusive_scan(ends.begin(), ends.end(), ends.begin(), uint32_t{0});
-  std::vector<AddressEntry> sorted(entries.size());
+  std::vector<AddressEntry> sorted;
+  reserve_huge_pages(sorted, entries.size());
+  sorted.resize(entries.size());
   for (const AddressEntry& entry : entries) sorted[ends[get_bucket(entry)]++] = entry;
-  for (size_t bucket = 0, begin = 0; bucket < kBucketCount; begin = ends[bucket++])
-    std::ranges::sort(std::span(sorted).subspan(begin, ends[bucket] - begin), {},
-                      &AddressEntry::address);
+  run_tasks(kBucketCount / kBucketsPerSortTask, threads, [&](size_t task, size_t /*thread_index*/) {
+    for (size_t bucket = task * kBucketsPerSortTask; bucket < (task + 1) * kBucketsPerSortTask; ++bucket) {
+      std::ranges::sort(sorted.begin() + (bucket > 0 ? ends[bucket - 1] : 0), sorted.begin() + ends[bucket], {}, &AddressEntry::address);
+    }
+  });
 
   std::string value;
   const auto add_entry = [&](const SortKey& key, const GroupTotals& totals) {
@@ -98,12 +105,11 @@ const IndexKind kAddressRollup{.name = "address.rollup",
                                .obsolete_name = "address.index"};
 
 void write_address_rollup(std::span<const RunInput> runs, const IndexMetadata& metadata,
-                          size_t memory_bytes, const std::string& path,
-                          const std::stop_token& stop) {
+                          const RunWriterOptions& options, const std::string& path) {
   std::deque<AddressEntry> entries;
   const auto write_entries = [&](const std::string& output_path) {
     SortedFileWriter writer(output_path);
-    write_address_tables(std::exchange(entries, {}), writer);
+    write_address_tables(std::exchange(entries, {}), options.threads, writer);
     writer.finish_file(encode_index_metadata(kAddressRollup, metadata));
   };
   std::vector<IndexFile> parts;
@@ -112,23 +118,33 @@ void write_address_rollup(std::span<const RunInput> runs, const IndexMetadata& m
     parts.push_back(open_written_index_file(kAddressRollup, part_path));
     unlink(part_path.c_str());
   };
-  const auto decoder = std::make_unique<BlockDecoder>();
-  for (const auto& [run, epochs] : runs) {
-    const std::vector<uint8_t> is_epoch_taken = run->mark_epochs(epochs);
+  const size_t thread_count = options.threads.thread_count;
+  std::vector<std::vector<AddressEntry>> stripe_entries(thread_count);
+  for (const RunInput& input : runs) {
+    const Run& run = *input.run;
+    const std::vector<uint8_t> is_epoch_taken = run.mark_epochs(input.epochs);
     for (const RunOrder order : {RunOrder::kByServer, RunOrder::kByClient}) {
-      const std::vector<StripeEntry> stripes = run->list_stripes(order);
-      for (size_t index = 0; index < stripes.size(); ++index) {
-        check_not_cancelled(stop);
-        if (2 * entries.size() * sizeof(AddressEntry) > memory_bytes) write_part();
-        if (index + 1 < stripes.size())
-          prefetch_payload(run->get_file(), stripes[index + 1].offset, stripes[index + 1].size);
-        sum_leading_addresses(*run, order, stripes[index], is_epoch_taken, *decoder, entries);
+      const std::vector<StripeEntry> stripes = run.list_stripes(order);
+      for (size_t first = 0; first < stripes.size(); first += thread_count) {
+        const size_t count = std::min(thread_count, stripes.size() - first);
+        run_tasks(count, options.threads, [&](size_t index, size_t /*thread_index*/) {
+          check_not_cancelled(options.cancellation);
+          if (const size_t next = first + index + thread_count; next < stripes.size())
+            prefetch_payload(run.get_file(), stripes[next].offset, stripes[next].size);
+          const auto decoder = std::make_unique_for_overwrite<BlockDecoder>();
+          sum_leading_addresses(run, order, stripes[first + index], is_epoch_taken, *decoder, stripe_entries[index]);
+        });
+        for (std::vector<AddressEntry>& added : std::span(stripe_entries).first(count)) {
+          if (2 * entries.size() * sizeof(AddressEntry) > options.memory_bytes) write_part();
+          entries.insert(entries.end(), added.begin(), added.end());
+          added.clear();
+        }
       }
     }
   }
   if (parts.empty()) return write_entries(path);
   write_part();
-  merge_index_files(kAddressRollup, parts, metadata, path, stop);
+  merge_index_files(kAddressRollup, parts, metadata, path, options.cancellation);
 }
 
 }  // namespace flowstitch::collector

@@ -12,10 +12,9 @@ namespace flowstitch::collector {
 
 extern const IndexKind kAddressRollup;
 
-// Replaces the file at `path` with the totals of `runs`. Addresses that exceed `memory_bytes` are
+// Replaces the file at `path` with the totals of `runs`. Addresses that exceed the memory limit are
 // written in several parts, which are then merged. Throws Error.
 void write_address_rollup(std::span<const RunInput> runs, const IndexMetadata& metadata,
-                          size_t memory_bytes, const std::string& path,
-                          const std::stop_token& stop);
+                          const RunWriterOptions& options, const std::string& path);
 
 }  // namespace flowstitch::collector

@@ -9,13 +9,13 @@ std::vector<IndexBuilder> make_flow_index_builders(const RunBuilder& runs) {
   const auto write_flows = [runs](const IndexMetadata& metadata, const std::string& path,
                                   const std::stop_token& stop) {
     SortedFileWriter writer(path);
-    write_flow_rollup(*runs.open_epoch(metadata.epochs[0]), stop, writer);
+    write_flow_rollup(*runs.open_epoch(metadata.epochs[0]), runs.options.threads, stop, writer);
     writer.finish_file(encode_index_metadata(kFlowRollup, metadata));
   };
   const auto write_addresses = [runs](const IndexMetadata& metadata, const std::string& path,
                                       const std::stop_token& stop) {
     runs.read_runs(metadata.epochs, [&](std::span<const RunInput> inputs) {
-      write_address_rollup(inputs, metadata, runs.options.memory_bytes, path, stop);
+      write_address_rollup(inputs, metadata, {runs.options.threads, runs.options.memory_bytes, stop}, path);
     });
   };
   const uint64_t timing_bounds = pack_timing_bounds(runs.timing);

@@ -47,6 +47,19 @@ class FlowRollupBuilder {
     }
   }
 
+  void add_totals(const FlowRollupBuilder& other) {
+    for (size_t index = 0; ProtocolTable& table : protocol_tables_) {
+      const ProtocolTable& other_table = other.protocol_tables_[index++];
+      for (size_t protocol = 0; protocol < table.totals.size(); ++protocol) {
+        std::vector<GroupTotals>& totals = table.totals[protocol];
+        const std::vector<GroupTotals>& added = other_table.totals[protocol];
+        totals.resize(std::max(totals.size(), added.size()));
+        for (size_t value = 0; value < added.size(); ++value) totals[value] += added[value];
+      }
+    }
+    for (const auto& [context, totals] : other.contexts_) contexts_[context] += totals;
+  }
+
   void write_tables(Epoch epoch, SortedFileWriter& writer) const {
     const auto add_entry = [&](TableId table, const RollupValues& values,
                                const GroupTotals& totals) {
@@ -101,16 +114,18 @@ GroupTotals decode_group_totals(std::string_view value) {
   return {read_varint(cursor), read_varint(cursor), read_varint(cursor)};
 }
 
-void write_flow_rollup(const MergedEpoch& epoch, const std::stop_token& stop,
+void write_flow_rollup(const MergedEpoch& epoch, const ThreadOptions& threads, const std::stop_token& stop,
                        SortedFileWriter& writer) {
-  FlowRollupBuilder builder;
-  for (size_t index = 0; index < epoch.get_batch_count(); ++index) {
+  std::vector<FlowRollupBuilder> builders(threads.thread_count);
+  run_tasks(epoch.get_batch_count(), threads, [&](size_t index, size_t thread_index) {
+    FlowRollupBuilder& builder = builders[thread_index];
     check_not_cancelled(stop);
     epoch.visit_batch(index, RowKind::kFlows, [&](RowChunk& chunk) {
       chunk.visit_blocks([&](RowSelection rows) { builder.add_rows(chunk, rows); });
     });
-  }
-  builder.write_tables(epoch.get_epoch(), writer);
+  });
+  for (const FlowRollupBuilder& other : std::span(builders).subspan(1)) builders[0].add_totals(other);
+  builders[0].write_tables(epoch.get_epoch(), writer);
 }
 
 }  // namespace flowstitch::collector

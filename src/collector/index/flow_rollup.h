@@ -11,6 +11,7 @@
 
 #include "collector/index/index_file.h"
 #include "collector/merge/merged_epoch.h"
+#include "common/base/parallel.h"
 #include "common/rows/field.h"
 
 namespace flowstitch::collector {
@@ -72,7 +73,7 @@ inline NumericAddress get_key_address(const SortKey& key) {
 extern const IndexKind kFlowRollup;
 
 // Adds the tables from kProtocols on. Throws Error.
-void write_flow_rollup(const MergedEpoch& epoch, const std::stop_token& stop,
-                       SortedFileWriter& writer);
+void write_flow_rollup(const MergedEpoch& epoch, const ThreadOptions& threads,
+                       const std::stop_token& stop, SortedFileWriter& writer);
 
 }  // namespace flowstitch::collector

@@ -6,6 +6,7 @@
 
 #include "collector/runs/order_writer.h"
 #include "common/base/cancellation.h"
+#include "common/base/huge_pages.h"
 #include "common/batch/batch_reader.h"
 
 namespace flowstitch::collector {
@@ -238,6 +239,7 @@ class EpochSorter {
         [&](size_t index, size_t /*thread_index*/) { batches_[index].emplace(epoch, index); });
     description_.record_count = description_.flow_count = description_.flow_bytes = 0;
     for (const auto& batch : batches_) batch->add_counts(description_);
+    reserve_huge_pages(rows_, std::min<size_t>(description_.record_count, pass_row_count_));
   }
 
   void write_order(RunOrder order, OrderWriter& writer) {

@@ -6,6 +6,7 @@
 #include "collector/runs/block_decoder.h"
 #include "collector/runs/order_writer.h"
 #include "common/base/cancellation.h"
+#include "common/base/huge_pages.h"
 #include "common/base/invariant.h"
 
 namespace flowstitch::collector {
@@ -119,7 +120,7 @@ void merge_order(std::span<const RunInput> inputs, RunOrder order, Epoch first_e
       for (const MergeSource& source : sources) source.prefetch_rows(begin, end);
       const auto decoder = std::make_unique<BlockDecoder>();
       buffers[index].clear();
-      buffers[index].reserve(std::min(row_count, partition_row_count * 5 / 4));
+      reserve_huge_pages(buffers[index], std::min(row_count, partition_row_count * 5 / 4));
       for (const MergeSource& source : sources) {
         check_not_cancelled(options.cancellation);
         source.read_rows(begin, end, first_epoch, *decoder, buffers[index]);

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <boost/sort/pdqsort/pdqsort.hpp>
 
+#include "common/base/huge_pages.h"
+
 namespace flowstitch::collector {
 namespace {
 
@@ -45,7 +47,9 @@ void sort_entries(const RunRow* rows, std::span<SortEntry> entries, const SortEn
 }  // namespace
 
 void sort_run_rows(std::span<RunRow> rows, std::span<RunRow*> output) {
-  std::vector<SortEntry> entries(rows.size());
+  std::vector<SortEntry> entries;
+  reserve_huge_pages(entries, rows.size());
+  entries.resize(rows.size());
   size_t ipv4_count = 0;
   for (size_t index = 0, ipv6_begin = rows.size(); index < rows.size(); ++index)
     entries[rows[index].conversation.leading.ip_version == 4 ? ipv4_count++ : --ipv6_begin] = index;

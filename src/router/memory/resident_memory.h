@@ -12,8 +12,4 @@ inline constexpr size_t kHugePageSize = size_t{2} << 20;
 // call.
 void release_pages(void* start, size_t size);
 
-// Asks for huge pages within the range, which spare page faults and TLB misses but round the
-// resident size up.
-void request_huge_pages(void* start, size_t size);
-
 }  // namespace flowstitch::router

@@ -5,6 +5,7 @@
 #include <new>
 #include <type_traits>
 
+#include "common/base/huge_pages.h"
 #include "router/memory/resident_memory.h"
 
 namespace flowstitch::router {

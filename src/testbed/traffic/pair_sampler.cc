@@ -2,7 +2,7 @@
 
 #include <numeric>
 
-#include "testbed/traffic/huge_pages.h"
+#include "common/base/huge_pages.h"
 
 namespace flowstitch::testbed {
 

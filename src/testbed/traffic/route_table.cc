@@ -6,7 +6,7 @@
 
 #include "common/base/parallel.h"
 #include "common/topology/routing.h"
-#include "testbed/traffic/huge_pages.h"
+#include "common/base/huge_pages.h"
 
 namespace flowstitch::testbed {
 
