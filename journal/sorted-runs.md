@@ -74,10 +74,54 @@ On 120 million rows and an idle EPYC, seconds with a cold cache. Its `OPTIMIZE` 
 
 The race in docs/performance.md had a fully merged table, on a loaded machine. There the busy server and the /16 are only 1.9 and 1.8 times as fast. Runs take 58% of the 38 bytes, and 62% with the rollups.
 
+## Damage to a derived run
+
+No peer repairs a derived run. A search that met a damaged page after its first row was interrupted, where a damaged index of 0.6.0 only cost time.
+
+| Option | Outcome |
+|---|---|
+| Write the run again and continue | Not built. An hour takes half an hour of CPU time. |
+| Read the missing keys from the batches | Not built. An aggregation may have used half of the damaged block. |
+| **Check the selected blocks' pages before the first row** | Chosen. It selects the blocks twice, and only for the hours that are not saved yet. |
+
+A search with a limit and no order could then read gigabytes for ten rows, so beyond 2^25 checked rows it uses the batches. A page that fails between the check and the read still interrupts the search.
+
+## Failover in a stream
+
+The caller forgot complete groups of router and epoch, but a run interleaves them, so a failover after a million rows failed. A hash of every row would take 5.8 GB for one hour. A fixed order of the rows would serialize the scan,
+and the next replica may have batches or other runs. A shard now names the task that read each row. A task's rows ascend, so the caller keeps its first and last key, and the hashes of the rows with those two.
+Any later response can be filtered by these ranges, whatever its layout. The checksum of the omitted rows still proves the result.
+
+## Routes by hour
+
+`ingress_routers` cost 0.9 CPU ms and 32 KB per epoch with 400 routers, mostly to load the epoch's index of objects and to parse its links. A cache in memory would not help a cold hunt. `hour.route.rollup` has each distinct state once.
+A beacon with a cold page cache, at a load of 60 to 90:
+
+| Period | Fields | Seconds | CPU seconds | MB |
+|---|---|--:|--:|--:|
+| 6 hours, API | Default, before | 0.10 to 0.19 | 0.30 to 0.36 | 12 |
+| | Default | 0.010 to 0.017 | 0.02 | 0.6 |
+| 72 hours, command | Without `ingress_routers` | 0.06 to 0.09 | 0.07 | 3.8 |
+| | Default | 0.09 | 0.16 to 0.19 | 4.6 |
+
+Fifteen days should therefore take about 0.5 s. The benchmark's routes never change, and each further state costs what an epoch's links did.
+
+## Cheaper writing
+
+`write_hunt_history` with 8 million rows, with the variants running side by side three times. The runs and rollups had equal bytes. CPU µs per flow, summed over all steps:
+
+| Change | Before | After | Kept |
+|---|--:|--:|:-:|
+| Huge pages for the rows and sort entries | 3.12, 3.39, 3.46 | 2.98, 3.23, 3.26 | yes |
+| AVX2 for the bounds of a sequence, and an early test for constants | 3.12, 3.39, 3.46 | 3.14, 3.41, 3.43 | no |
+| Radix passes of 8 bits before pdqsort | 2.82, 2.52, 2.62 | 2.66, 2.40, 2.54 | no |
+
+The steps that do not sort were faster by as much in the last row, and it needs 16 more bytes per row. The profile stays flat: no function has more than a tenth of the time.
+The flow rollup, and the decoding and sorting of the address rollup, now use the run writer's threads. The verification no longer allocates each record's parts.
+
 ## What remains
 
-- `ingress_routers`, which the default fields include, reads each epoch's routes, and its manifests if no report has confirmed them: 1.2 s for a beacon's day, so about 18 s for 15 days. One file of routes per hour would remove that.
+- `ingress_routers` still opens each epoch whose routing history is incomplete, or whose traffic no report has confirmed: 0.9 ms each, and more without any history.
 - A scan of one compacted epoch without an address, port or size reads its whole hour.
 - The distinct values of one group must fit 512 MiB, which is about 29 million. The benchmark's largest scanner would pass that after 8 days.
-- A stream from another shard resumes by forgetting complete groups of router and epoch. A run interleaves them, so a failover after a million rows ends the search with an error.
 - The order by client is larger than that by server although it has fewer columns. A dictionary of busy servers per run should save about 0.4 bytes.
