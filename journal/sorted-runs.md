@@ -118,6 +118,7 @@ Fifteen days should therefore take about 0.5 s. The benchmark's routes never cha
 
 The steps that do not sort were faster by as much in the last row, and it needs 16 more bytes per row. The profile stays flat: no function has more than a tenth of the time.
 The flow rollup, and the decoding and sorting of the address rollup, now use the run writer's threads. The verification no longer allocates each record's parts.
+Neither was timed by itself. The first step of `bench/collector/compaction/run` took 45 and 39 CPU s before all three changes and 42 after, so the noise hides them there.
 
 ## What remains
 
