@@ -49,7 +49,8 @@ void sum_leading_addresses(const Run& run, RunOrder order, const StripeEntry& en
   }
 }
 
-void write_address_tables(const std::deque<AddressEntry>& entries, const ThreadOptions& threads, SortedFileWriter& writer) {
+void write_address_tables(const std::deque<AddressEntry>& entries, const ThreadOptions& threads,
+                          SortedFileWriter& writer) {
   const auto get_bucket = [](const AddressEntry& entry) {
     return compute_bucket(hash_address(0, entry.address), kSavedBucketSeed);
   };
@@ -61,8 +62,10 @@ void write_address_tables(const std::deque<AddressEntry>& entries, const ThreadO
   sorted.resize(entries.size());
   for (const AddressEntry& entry : entries) sorted[ends[get_bucket(entry)]++] = entry;
   run_tasks(kBucketCount / kBucketsPerSortTask, threads, [&](size_t task, size_t /*thread_index*/) {
-    for (size_t bucket = task * kBucketsPerSortTask; bucket < (task + 1) * kBucketsPerSortTask; ++bucket) {
-      std::ranges::sort(sorted.begin() + (bucket > 0 ? ends[bucket - 1] : 0), sorted.begin() + ends[bucket], {}, &AddressEntry::address);
+    for (size_t bucket = task * kBucketsPerSortTask; bucket < (task + 1) * kBucketsPerSortTask;
+         ++bucket) {
+      std::ranges::sort(sorted.begin() + (bucket > 0 ? ends[bucket - 1] : 0),
+                        sorted.begin() + ends[bucket], {}, &AddressEntry::address);
     }
   });
 
@@ -132,7 +135,8 @@ void write_address_rollup(std::span<const RunInput> runs, const IndexMetadata& m
           if (const size_t next = first + index + thread_count; next < stripes.size())
             prefetch_payload(run.get_file(), stripes[next].offset, stripes[next].size);
           const auto decoder = std::make_unique_for_overwrite<BlockDecoder>();
-          sum_leading_addresses(run, order, stripes[first + index], is_epoch_taken, *decoder, stripe_entries[index]);
+          sum_leading_addresses(run, order, stripes[first + index], is_epoch_taken, *decoder,
+                                stripe_entries[index]);
         });
         for (std::vector<AddressEntry>& added : std::span(stripe_entries).first(count)) {
           if (2 * entries.size() * sizeof(AddressEntry) > options.memory_bytes) write_part();

@@ -15,7 +15,8 @@ std::vector<IndexBuilder> make_flow_index_builders(const RunBuilder& runs) {
   const auto write_addresses = [runs](const IndexMetadata& metadata, const std::string& path,
                                       const std::stop_token& stop) {
     runs.read_runs(metadata.epochs, [&](std::span<const RunInput> inputs) {
-      write_address_rollup(inputs, metadata, {runs.options.threads, runs.options.memory_bytes, stop}, path);
+      write_address_rollup(inputs, metadata,
+                           {runs.options.threads, runs.options.memory_bytes, stop}, path);
     });
   };
   const uint64_t timing_bounds = pack_timing_bounds(runs.timing);

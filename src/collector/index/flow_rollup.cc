@@ -48,7 +48,7 @@ class FlowRollupBuilder {
   }
 
   void add_totals(const FlowRollupBuilder& other) {
-    for (size_t index = 0; ProtocolTable& table : protocol_tables_) {
+    for (size_t index = 0; ProtocolTable & table : protocol_tables_) {
       const ProtocolTable& other_table = other.protocol_tables_[index++];
       for (size_t protocol = 0; protocol < table.totals.size(); ++protocol) {
         std::vector<GroupTotals>& totals = table.totals[protocol];
@@ -114,8 +114,8 @@ GroupTotals decode_group_totals(std::string_view value) {
   return {read_varint(cursor), read_varint(cursor), read_varint(cursor)};
 }
 
-void write_flow_rollup(const MergedEpoch& epoch, const ThreadOptions& threads, const std::stop_token& stop,
-                       SortedFileWriter& writer) {
+void write_flow_rollup(const MergedEpoch& epoch, const ThreadOptions& threads,
+                       const std::stop_token& stop, SortedFileWriter& writer) {
   std::vector<FlowRollupBuilder> builders(threads.thread_count);
   run_tasks(epoch.get_batch_count(), threads, [&](size_t index, size_t thread_index) {
     FlowRollupBuilder& builder = builders[thread_index];
@@ -124,7 +124,8 @@ void write_flow_rollup(const MergedEpoch& epoch, const ThreadOptions& threads, c
       chunk.visit_blocks([&](RowSelection rows) { builder.add_rows(chunk, rows); });
     });
   });
-  for (const FlowRollupBuilder& other : std::span(builders).subspan(1)) builders[0].add_totals(other);
+  for (const FlowRollupBuilder& other : std::span(builders).subspan(1))
+    builders[0].add_totals(other);
   builders[0].write_tables(epoch.get_epoch(), writer);
 }
 

@@ -4,9 +4,9 @@
 
 #include <numeric>
 
+#include "common/base/huge_pages.h"
 #include "common/base/parallel.h"
 #include "common/topology/routing.h"
-#include "common/base/huge_pages.h"
 
 namespace flowstitch::testbed {
 
