@@ -12,8 +12,7 @@ A prototype predicted that holding nearby hashes in empty slots would cut the lo
 - **The version says how far back it grants** (`grant_from_us`). That one field also turns standby on, so routers are inert under an older controller. It is the cutover for boundaries and fences.
 - **The forecast commits nothing.** A table can erase what it loses, so its load is the whole epoch's flows in its planned ranges. A slice that its owner has not held lacks the past, and raises no path's bound.
   While a router of 0.6.0 reports, the former forecast applies, and grants still work.
-- **A grant is not limited to the time since the last link event.** On an earlier route, the version can therefore have two owners, or cover the share of a router that has since become silent. Promise 1 is
-  about planned routes, and merge flags those records. A limit would end every grant at the last link event, which is 4 to 12 s ago. Excluding only the conflicting ranges needs the context graph of each earlier routing state, and was not built.
+- **A grant omits the ranges that overlap on an earlier route.** At first it did not; see "Grants across link events".
 
 ## Method
 
@@ -98,3 +97,47 @@ instead of 58 to 67, which includes the flood detector and the live counters, an
 
 Unassigned ranges do lose large flows. Without standby, the dense network's first epoch, under a level plan that only overflows, missed 15.9% of the flows and 3.5% of the bytes. Under pattern plans it missed 15% to 16% and 8% to 17%. The mesh gave 1.9% and 0.5%, and
 then 2.3% to 3.0% and 1.9% to 2.6%. Standby lowered the mesh's missing bytes from 1.9% to 1.0%. The fix would be an owner for each gap that admits only large flows, as evicted ranges do. It was not built.
+
+## Grants across link events
+
+At first a grant reached back across link events, so a version could have two owners on a former path, or cover a silent router's share of it. A new check in the simulation found that in 6 of 120 seeds.
+
+The paths that an event removes are those through a context that no longer leads to their target. `FormerPaths` keeps that part of each target's graph. One pass in each direction, with a slice mask and a hull per vertex, finds a version's
+overlaps on it. The version lists them, and routers begin those ranges at receipt. A silent router keeps its ranges, so the same rule protects its share.
+
+Mean % missing and worst path in `bench/controller/control`, for 80 routers, 20 link changes and 4 surges in four epochs. One run each, at a load of 60 to 150, without the first epoch:
+
+| Network, budget | Unlimited grants | From the last link event | Without overlaps (chosen) | The same, continuing flows first (chosen) | No standby |
+|---|--:|--:|--:|--:|--:|
+| Hierarchy, 6,500 | 0.02, 0.90 | 0.81, 0.87 | 0.02, 0.89 | 0.02, 0.95 | 0.16, 0.96 |
+| Hierarchy, 6,500 | 0.02, 0.95 | 0.02, 0.82 | 0.01, 0.96 | 0.02, 0.90 | 0, 0.94 |
+| Hierarchy, 6,500 | 0.88, 0.79 | 1.53, 0.80 | 1.09, 0.67 | 1.22, 0.66 | 1.32, 0.69 |
+| Hierarchy, 4,000 | 0.90, 0.73 | | 0.96, 0.60 | 0.84, 0.70 | 1.73, 0.69 |
+| Hierarchy, 4,000 | 7.9, 0.29 | | 8.1, 0.24 | 8.0, 0.21 | 10.0, 0.44 |
+| Mesh, 2,400 | 19.7, 0.17 | | 19.7, 0.13 | 19.7, 0.13 | 21.2, 0.31 |
+| Hierarchy, 2,400 | 28.9, 0.10 | | 29.2, 0.11 | 28.8, 0.06 | 30.7, 0.19 |
+
+A fourth hierarchy with 6,500 missed nothing in any variant. In the three tightest networks, standby trades 0.1 to 0.2 of the worst path for about 2 points of flows.
+
+A time limit is worse than no standby in two rows, because the planner has counted on grants until the event. It remains for routes that the controller does not know. The first attempt also used it whenever one request
+combined two events, and the first row then missed 1.07%. The planner now follows up to 8 skipped states, and one at 1,000 routers.
+
+## Late versions
+
+Two tests with epochs of 4 s missed 1.05% and 1.18% at a load of 300. The replay's lag was the wrong guess: stopping it for 1.5 s cost at most 0.3%. Versions that arrive 0.4 to 0.8 s later do reproduce it.
+The former owner then erases whole ranges whose new owner has just given up its standby. Mean and worst % missing of six seeds, in the model of the test with 16 routers:
+
+| Variant | Delivery in 0.1 to 0.6 s | 0.5 to 1 s | 0.9 to 1.4 s |
+|---|--:|--:|--:|
+| No standby (four seeds) | 0.21, 0.41 | 0.44, 0.51 | 1.64, 2.28 |
+| Whole lost ranges first | 0.21, 0.45 | 0.95, 1.44 | 1.25, 1.67 |
+| Their records with a packet after the move first (chosen) | 0.10, 0.17 | 0.60, 0.93 | 0.69, 0.91 |
+| Gained ranges first | 1.79, 2.16 | 1.82, 2.00 | 1.83, 2.24 |
+| The forecast's error applies to the whole epoch | 0.38, 0.61 | 1.28, 1.52 | 1.49, 1.90 |
+| The forecast without standby | 0.11, 0.34 | 0.78, 1.36 | 1.15, 1.43 |
+
+The chosen order withdraws more of a lost range's claim, which matters if the range returns. small-realistic.toml misses at most 0.06% in the middle column, and up to 1.3% in the last, where no standby gives up to 0.8%.
+
+## Bytes with every table full
+
+Two hierarchies of 60 routers with 1.23 times as many flows as slots did not repeat the design target's higher loss of bytes. With real processes, standby missed fewer bytes in all 12 epochs: 11.0% against 12.5% with unlimited grants, and 10.7% against 13.0% without overlaps.

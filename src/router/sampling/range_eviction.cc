@@ -148,9 +148,10 @@ std::optional<RangeEviction> RangeEvictionPolicy::choose_lost_ranges(
       newest.number == exhausted_version_) {
     return std::nullopt;
   }
+  const RangeEvictionSearch search(now_us, versions, choose_record_count(now_us), list_records);
   std::optional<RangeEviction> eviction =
-      RangeEvictionSearch(now_us, versions, choose_record_count(now_us), list_records)
-          .find_farthest_lost_ranges();
+      search.find_in_lost_ranges(std::mem_fn(&ReceivedVersion::receipt_us));
+  if (!eviction) eviction = search.find_farthest_lost_ranges();
   if (eviction) {
     last_attempt_us_ = now_us;
     last_record_count_ = eviction->slots.size();

@@ -43,9 +43,10 @@ class RangeEvictionPolicy {
   std::optional<RangeEviction> choose_eviction(int64_t now_us,
                                                std::span<const ReceivedVersion> versions,
                                                const RecordLister& list_records);
-  // With standby, a full table tries this first. The new owner of a lost range has probably held
-  // it for the whole epoch, so all of its records go. Ranges near the own ones stay longest,
-  // because a later version may return them. After an empty result, it waits for a new version.
+  // With standby, a full table tries this first. The records of a lost range with a packet after
+  // the move go first, because the new owner has those flows even without a grant. It has probably
+  // held the others too, so they follow. Ranges near the own ones stay longest, because a later
+  // version may return them. After an empty result, it waits for a new version.
   std::optional<RangeEviction> choose_lost_ranges(int64_t now_us,
                                                   std::span<const ReceivedVersion> versions,
                                                   const RecordLister& list_records);

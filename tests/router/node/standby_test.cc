@@ -180,7 +180,10 @@ TEST_F(StandbyTest, DisplacesNoRecord) {
 TEST_F(StandbyTest, AFullTableErasesLostRangesFromTheFarthestHashAndRecordsThemAgainIfRegained) {
   start_recording(230);
   send_versions(5500, {make_version(1, {}), make_version(2, make_eighths(0, 1))});
-  add_new_flows(6000, kFlowCount, kFlowCount / 4);
+  // No flow of the lost range has a packet after the move.
+  for (uint32_t flow = kFlowCount; flow < kFlowCount + kFlowCount / 2; ++flow) {
+    if (is_in_ranges(flow, make_eighths(0, 1))) add_new_flows(6000, flow, 1);
+  }
   send_versions(7000, {make_version(3, make_eighths(0, 2))});
   run_tick(8000);
   const HashRanges evicted = get_evicted_ranges(epochs_.size() - 1);
@@ -191,10 +194,40 @@ TEST_F(StandbyTest, AFullTableErasesLostRangesFromTheFarthestHashAndRecordsThemA
   EXPECT_EQ(get_ranges_claimed_at(4100), subtract_ranges(make_eighths(0, 2), evicted));
   EXPECT_EQ(get_ranges_claimed_at(7000), make_eighths(0, 2));
   EXPECT_EQ(get_last_manifest().retained_share(), 1);
-  EXPECT_EQ(get_last_manifest().refused_packet_count(),
-            list_flows(evicted, kFlowCount + kFlowCount / 4).size());
+  EXPECT_EQ(get_last_manifest().refused_packet_count(), list_flows(evicted).size());
+  EXPECT_TRUE(
+      std::ranges::includes(list_exported_flows(), list_flows(get_ranges_claimed_at(4100))));
+  EXPECT_TRUE(std::ranges::includes(list_exported_flows(),
+                                    list_flows(make_eighths(0, 1), kFlowCount + kFlowCount / 2)));
+}
+
+TEST_F(StandbyTest, AFullTableCountsTheErasedFlowsAndClaimsOnlyTheOthersIfLostRangesHaveNewFlows) {
+  start_recording(230);
+  send_versions(5500, {make_version(1, {}), make_version(2, make_eighths(0, 1))});
+  add_new_flows(6000, kFlowCount, kFlowCount / 4);
+  send_versions(7000, {make_version(3, make_eighths(0, 2))});
+  run_tick(8000);
+  const HashRanges evicted = get_evicted_ranges(epochs_.size() - 1);
+  EXPECT_EQ(subtract_ranges(evicted, make_eighths(1, 2)), HashRanges());
+  EXPECT_EQ(get_ranges_claimed_at(4100), subtract_ranges(make_eighths(0, 2), evicted));
+  EXPECT_EQ(get_ranges_claimed_at(7000), make_eighths(0, 2));
+  EXPECT_EQ(get_last_manifest().retained_share(), 1);
+  EXPECT_EQ(get_last_manifest().refused_packet_count() + list_exported_flows().size(),
+            list_flows(make_eighths(0, 2), kFlowCount + kFlowCount / 4).size());
   EXPECT_TRUE(std::ranges::includes(
       list_exported_flows(), list_flows(get_ranges_claimed_at(4100), kFlowCount + kFlowCount / 4)));
+}
+
+TEST_F(StandbyTest, AFullTableErasesTheLostFlowsThatContinueBeforeThoseThatEnded) {
+  start_recording(250);
+  send_versions(5000, {make_version(2, make_eighths(0, 1))});
+  add_packets({5100}, kFlowCount / 2);
+  add_new_flows(5200, kFlowCount, 550);
+  run_tick(8000);
+  EXPECT_GT(get_last_manifest().refused_packet_count(), 0);
+  std::set<FlowKey> ended_flows = list_flows(make_eighths(1, 2));
+  for (const FlowKey& key : list_flows(make_eighths(1, 2), kFlowCount / 2)) ended_flows.erase(key);
+  EXPECT_TRUE(std::ranges::includes(list_exported_flows(), ended_flows));
 }
 
 TEST_F(StandbyTest, ACrashDiscardsStandbyEntriesButNotGrantedOnes) {
