@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include "tests/controller/model/model_cluster.h"
+#include "tests/controller/planner/test_networks.h"
+
 namespace flowstitch::controller {
 namespace {
 
@@ -51,6 +54,28 @@ TEST_F(StandbyGrantsTest, NoVersionGrantsTheTimeOfUnknownRoutes) {
 TEST_F(StandbyGrantsTest, IgnoresAPredecessorWhoseClockWasFarAhead) {
   EXPECT_EQ(publish_version(6020, 6025), 6000);
   EXPECT_EQ(publish_version(620, 625), 600);
+}
+
+// Returns how long after the start of the burst's epoch the grant of the next version begins.
+int64_t measure_grant_offset_after_burst(size_t event_count) {
+  const TestNetwork network = make_network({.site_count = 6, .chord_count = 3}, 2);
+  const ControllerConfig config{
+      .topology = network.topology,
+      .record_budgets = std::vector<uint32_t>(network.topology.get_router_count(), 1'000'000),
+      .edge_routers = list_edge_routers(network.demands)};
+  ModelCluster cluster(config, network.demands);
+  cluster.run_epochs(1.3);
+  for (size_t event = 0; event < event_count; ++event)
+    cluster.set_topology(fail_link(network, event).topology);
+  cluster.run_epochs(0.1);
+  const pb::VersionInfo newest = cluster.list_versions().back();
+  EXPECT_EQ(newest.link_event_count(), event_count);
+  return newest.grant_from_us() - config.timing.get_start_us(cluster.get_epoch());
+}
+
+TEST(StandbyGrants, OnlyALargeBurstOfLinkEventsLimitsTheGrant) {
+  EXPECT_EQ(measure_grant_offset_after_burst(4), 0);
+  EXPECT_GT(measure_grant_offset_after_burst(16), 0);
 }
 
 }  // namespace
