@@ -87,6 +87,22 @@ TEST_F(RoutesTest, GivesTheBoundsWithAndWithoutTheFloodPrefixesThatItNames) {
   EXPECT_EQ(report["without_floods"]["min_listed_coverage"], 0.625);
 }
 
+TEST(PeriodFloodTest, HasTheWorstEpochsBoundsWithoutFloodsAndNoneIfAnEpochIsMissing) {
+  std::vector<EpochFigures> epochs;
+  for (const double bound : {0.75, 0.5, 1.0}) {
+    pb::CoverageSummary summary;
+    summary.mutable_without_floods()->set_min_listed_coverage(bound);
+    summary.mutable_without_floods()->set_unlisted_path_coverage(bound / 2);
+    epochs.emplace_back(summary);
+  }
+  const CoverageBounds bounds = sum_figures(epochs, 3, 0).without_floods;
+  EXPECT_EQ(bounds.min_listed_coverage, 0.5);
+  EXPECT_EQ(bounds.unlisted_path_coverage, 0.25);
+  const CoverageBounds partial_bounds = sum_figures(epochs, 4, 0).without_floods;
+  EXPECT_EQ(partial_bounds.min_listed_coverage, 0);
+  EXPECT_EQ(partial_bounds.unlisted_path_coverage, 0);
+}
+
 TEST_F(RoutesTest, FinalityAndMergedBytesChangeTheRevision) {
   pb::CoverageSummary summary;
   const auto get_revision = [&] {
