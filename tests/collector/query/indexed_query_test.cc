@@ -193,7 +193,7 @@ TEST_F(IndexedQueryTest, AnswersAreEqualForWholeAndPartialHours) {
 }
 
 TEST_F(IndexedQueryTest, AnswersAreEqualWithTheFilesOfEpochsThatWereIndexedInSeveralParts) {
-  indexed_.update_indexes({.memory_bytes = 8 << 10}, /*merges_hours=*/false);
+  indexed_.update_indexes({.threads = {3}, .memory_bytes = 8 << 10}, /*merges_hours=*/false);
   EXPECT_EQ(list_files("/address.rollup").size(), kEpochOffsets.size() * kShardCount);
   compare_all_answers();
 }
@@ -392,6 +392,20 @@ TEST_F(IndexedQueryTest, LateRecordsOutdateOnlyTheirEpochAndTheNextUntilTheUpdat
   compare_answers(list_rollup_queries());
   EXPECT_EQ(remove_overlays(), 0);
   compare_all_answers();
+}
+
+TEST_F(IndexedQueryTest, RollupsOfSeveralThreadsHaveTheBytesOfOne) {
+  for (uint32_t sequence = 1; sequence < 4; ++sequence) save_flows(kFirst + 1, sequence, 20'000);
+  std::array<std::vector<std::string>, 2> contents;
+  for (size_t index = 0; index < contents.size(); ++index) {
+    indexed_.update_indexes({.threads = {1 + 3 * index}});
+    for (const std::filesystem::path& path : list_files(".rollup")) {
+      contents[index].push_back(read_file(path));
+      remove(path);
+    }
+  }
+  EXPECT_FALSE(contents[0].empty());
+  EXPECT_TRUE(contents[0] == contents[1]);
 }
 
 TEST_F(IndexedQueryTest, FlippedBitsChangeNoAnswerAndTheFilesAreWrittenAgain) {
