@@ -26,9 +26,9 @@ A link event got its version after 15 s in the median. By the report's estimate,
 3. With streamed uploads and a merge on arrival, how far is the close from what plain TCP needs on the same hosts, when every table is full? Are a flood's bystanders spared
    there, and how soon does `watch` alert with 1,000 routers? The same 36 hosts answer that.
 
-## Method
+## The report and the controller redesigned
 
-`bench/collector/multiple_hosts/run DIRECTORY prepare --hosts hosts.csv --epochs 6 --seed SEED --partition-epoch 4 --prepare-option=--external-partitions` wrote each
+`bench/collector/multiple_hosts/run DIRECTORY prepare --hosts hosts.csv --epochs 6 --seed SEED --skew 1 --flows-per-router 165000 --partition-epoch 4 --prepare-option=--external-partitions` wrote each
 run: a hierarchy with bursts and drift, about 173 link events (a change and its end are two) and six threefold surges. One site's servers were cut off for 40 s, from 4 s
 before the end of epoch 4. Epoch 6 had 30 s of a flood of 1 million flows/s from all ingresses. The oracle checked one flow in 64. This is another network than that of the
 starting point, with about a fifth fewer records, so the two are not a controlled comparison. Each run cost about 45 core-hours, and had other hosts.
@@ -42,7 +42,7 @@ starting point, with about a fifth fewer records, so the two are not a controlle
 In run 1, three collectors filled their 8 GiB disks, because the default size limit left less than one epoch free. It now leaves two. In run 3, two controllers were
 restarted in the first seconds, so that the leader was in the site that was cut off.
 
-## Where the time goes
+### Where the time went
 
 Seconds after the epoch's end, when half, 90% and all of the nodes had finished. In epoch 4, the four collectors that were cut off finish after their return.
 
@@ -74,13 +74,13 @@ measured again. The report at 90% of the collectors is three to four times the l
 - **After the cut,** a new leader resent the active versions within 3.0 s, but its first own version took about 6.8 s. Its first search alone took 2.6 s.
 - **The testbed** started within 14 s, lagged by up to 4.5 s on the slowest host, and had its verdict 86 s after the last epoch.
 
-## The missing flows are mostly the network's
+### The missing flows are mostly the network's
 
 These runs saved 101 to 114 million records, not the 150 million that the tables hold. The generator's skew concentrates the flows on a few hundred routers, and the others' tables
 lie on no path that needs them. For the network of run 2, `plan` bounds the total at 79%, and reaches 64%, or 66% with `--min-coverage-cap 0` and 64% with `--allow-overlap`.
 The cluster held 63% to 65%, and recording only at the ingress would hold 57%. But its worst listed path had 0 to 0.18, against the plan's 0.35.
 
-## Suvara's size
+### Suvara's size
 
 400 routers, 6 million flows and 60,000 records per router in each of three 30 s epochs, eight link changes and three surges, seed 2094, without the traffic keys that 0.6.0 lacks.
 Three alternating runs on 32 idle cores kept all promises.
@@ -96,3 +96,60 @@ Three alternating runs on 32 idle cores kept all promises.
 
 The main number is unchanged, and the worst path is better, partly because its bound is tighter. More bytes are missing, and epochs 2 and 3 miss about 0.5 points more flows. A likely
 cause is that the controller now reaches the plan for the worst path, whose unassigned ranges lose large flows too; that was not checked.
+
+## Every table full, with streamed uploads, merge on arrival, runs, floods and standby
+
+A skew of 1 leaves a quarter of the table space unused. With `--skew 0.3` and 185 million flows, now the script's defaults, each epoch saves about 146 million records, or 0.8 GB per replica. The hosts, the cut and the flood are as above.
+
+| Run | Commit | Seed | Verdict | Client's report, epochs 1 to 6 | Plain TCP, median host | Version sent: median, worst | Other flows missing; bytes |
+|---|---|--:|---|--:|--:|--:|--:|
+| 4 | 8078849d, before standby | 7311 | All five held | 10.0, 6.3, 4.8, then 15 to 54 s | 4.1 to 6.2 s for 950 MB | 0.71 s, 2.7 s | 21.8% to 23.5%; 8.3% |
+| 5 | c7ed2fea | 7311 | All five held | 10.1, 4.8, 9.9, 6.7, 7.8, 10.3 s | 5.2 to 5.6 s for 950 MB | 0.82 s, 2.8 s | 21.8% to 22.7%; 9.9% |
+| 6 | ed25f34f | 3932, drawn last | All five held | 7.5, 4.2, 4.1, 6.8, 6.1, 4.3 s | 2.4 to 3.8 s for 800 MB | 0.84 s, 2.2 s | 21.4% to 22.5%; 11.2% |
+
+In run 4, one host's replay fell up to 44 s behind, so its last three epochs measure the testbed. Such workers now have three times the threads. In run 5 the hypervisor withheld half of one router host's cores, and its routers were
+saved up to 6 s after the 90%. Run 6 had neither. The flood's alert came after 1.0, 0.9 and 0.9 s.
+
+### Where the time goes
+
+Run 6, in seconds after the epoch's end, when half, 90% and all of the nodes had finished. The cut-off collectors of epoch 4 finish after their return.
+
+| Phase | Epoch 1 | Epoch 2 | Epoch 3 | Epoch 4, one site cut off |
+|---|--:|--:|--:|--:|
+| Encoded | 0.7, 0.9, 1.3 | 0.6, 0.8, 1.3 | 0.6, 0.8, 1.1 | 0.5, 0.7, 1.0 |
+| Saved | 4.4, 5.9, 6.7 | 2.1, 2.8, 3.5 | 2.2, 2.8, 3.6 | 3.5, 4.9, 6.0 |
+| Merged, repeats included | 7.0, 7.4, 7.5 | 3.8, 4.2, 4.5 | 3.9, 6.3, 6.9 | 6.4, 44.3, 44.9 |
+| Reported | 7.8, 8.3, 8.3 | 4.6, 4.9, 5.0 | 4.5, 5.9, 7.6 | 7.0, 44.4, 45.3 |
+| A client's complete report; its first search | 7.5; 7.9 | 4.2; 4.7 | 4.1; 4.6 | 6.8; 7.1 |
+
+**The limit is 2.8 to 4.2 s:** plain TCP on the same hosts just before the run (`measure_plain_tcp.py`, three rounds), the first batch and three round trips. That tool waits for all three replicas and a router for two, so the true limit may be somewhat lower.
+Epochs 2, 3 and 6 are within about twice the lower figure at 90% of the collectors. Epoch 1, the cut and the epoch after it are not.
+
+| Run 6, epoch 3 | Hosts | Computing | Replay, other roles | Sending, kernel | On disk | Withheld by the hypervisor | Waiting | For |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| Until 90% were encoded, at 0.8 s | Routers | 65% | 16% | 10% | 0% | 6% | 3% | Nothing: 42 routers share 8 cores |
+| Until 90% were saved, at 2.8 s | Routers | 30% | 20% | 7% | 0% | 6% | 37% | Credits and acknowledgements |
+| | Collectors | 39% | 2% | 14% | 1% | 10% | 34% | Batches, at 288 MB/s |
+| Until the last was saved, at 3.6 s | Collectors | 70% | 3% | 4% | 0% | 6% | 17% | Nothing: the early merge |
+| Until 90% had reported, at 5.9 s | Collectors | 40% | 3% | 3% | 0% | 6% | 48% | Nothing; most had finished at 4.5 s |
+
+- **The close now follows the last router.** The median collector has merged 0.3 s after it, and reported 0.7 s later. The last collector of epoch 3 was a slower machine, with 40% of its cores withheld.
+- **With a site cut off, the hosts mostly wait.** The collectors received 105 MB/s and idled 64%. Why the credits or the connections allow so little is not known; that is the next thing to measure.
+- **The first epoch's upload takes twice as long** in all three runs. New connections and memory that the virtual machines touch for the first time are suspects; neither was checked.
+- **A replica uses 24 to 31 CPU seconds** in the first 10 s after an epoch without a cut, and 100 to 120 per epoch. Most of the rest writes runs and rollups. No run lasted long enough to compact an hour.
+- **The worst listed path is still 0 to 0.26.** Bursts overflow full tables, and new paths start without an owner ([model](controller-reaction.md)).
+- **More bytes are missing since standby:** 8.3% against 9.9% on one seed. At 60 routers, standby missed fewer. No pair of full-size runs differs only in `--no-standby`, so the cause is open.
+
+### Suvara's size
+
+400 routers, 6 million flows and 42,000 records per router in each of four 30 s epochs, ten link changes and four surges, skew 0.8, seed 16190. Three alternating runs on 32 idle cores kept all promises.
+
+| | 0.6.0 | 8983fb18 |
+|---|--:|--:|
+| Flows missing; worst steady path | 0; 1 | 0; 1 |
+| Extra records: epoch 1; epoch 2 | 7% to 12%; 2.3% to 3.7% | 16%; 0.8% |
+| Complete report: epoch 1; later | 1.1 s; 1.0 to 1.1 s | 1.3 to 1.4 s; 0.8 to 1.0 s |
+| First search: epoch 1; later | 1.2 to 1.4 s; 1.0 to 1.4 s | 1.6 s; 0.8 to 1.1 s |
+| CPU seconds of the collectors; the controllers; the routers | 195 to 200; 61 to 66; 251 to 266 | 220 to 241; 97 to 102; 479 to 505 |
+
+I expected these budgets to overflow in the surges, and they did not. So this shows what standby and the live view cost, nearly twice the routers' CPU time, and nothing of what standby gains.
