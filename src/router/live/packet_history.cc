@@ -37,13 +37,15 @@ uint64_t hash_segment(const PacketSummary& summary) {
 }  // namespace
 
 void PacketHistory::add_discard(const CapturedPacket& received, const PacketSummary& summary) {
+  if (is_link_local(received.get_ip_bytes())) return;  // It is never forwarded.
+  // First, because a departure that finds only one end of its key counts as translated.
+  const uint64_t buffer_hash = hash_buffer(received, summary);
+  slots_[buffer_hash % slots_.size()] = {buffer_hash, received.time_us};
   for (const uint64_t hash : hash_discard(summary)) {
     // Of packets with one hash, the earliest gives the longest delay.
     if (!find_age_us(hash, received.time_us, kMaxDiscardAgeUs))
       slots_[hash % slots_.size()] = {hash, received.time_us};
   }
-  const uint64_t hash = hash_buffer(received, summary);
-  slots_[hash % slots_.size()] = {hash, received.time_us};
 }
 
 PacketHistory::Discard PacketHistory::find_discard(const CapturedPacket& sent,
