@@ -23,7 +23,12 @@ void limit_arena_padding(int max_bytes) {
 void limit_heap_arenas(int max_arena_count) { mallopt(M_ARENA_MAX, max_arena_count); }
 
 void trim_heap(size_t max_free_bytes) {
-  static const size_t max_allowed_bytes = read_memory_limit_bytes() / 8;
+  static const size_t max_allowed_bytes = [] {
+    // If another allocator replaces glibc's, as a sanitizer does, the first call initializes it,
+    // which is not thread-safe.
+    mallinfo2();
+    return read_memory_limit_bytes() / 8;
+  }();
   if (mallinfo2().fordblks > std::min(max_free_bytes, max_allowed_bytes)) malloc_trim(0);
 }
 
