@@ -117,7 +117,8 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
                         .load_source = &network});
   fmt::print(
       "missing_share,extra_record_share,ingress_only_missing_share,version,planned_min_coverage,"
-      "free_slot_share,duplicate_slot_share,min_steady_coverage\n");
+      "free_slot_share,duplicate_slot_share,min_steady_coverage,unclaimed_share,evicted_share,"
+      "missing_byte_share,unclaimed_byte_share,evicted_byte_share\n");
   size_t change_count = 0;
   for (int64_t time_us = 0; time_us < scenario.get_duration_us();) {
     while (change_count < scenario.link_changes.size() &&
@@ -128,10 +129,13 @@ void print_control_results(const testbed::Scenario& scenario, const std::set<std
     if (time_us % scenario.epoch_us != 0) continue;
     const EpochResult& result = network.get_results().at(time_us / scenario.epoch_us - 1);
     const pb::VersionInfo newest = *cluster.get_status().versions().rbegin();
-    fmt::print("{:.6f},{:.4f},{:.6f},{},{:.4f},{:.6f},{:.6f},{:.4f}\n", result.missing_share,
+    fmt::print("{:.6f},{:.4f},{:.6f},{},{:.4f},{:.6f},{:.6f},{:.4f},", result.missing_flows.total,
                result.extra_record_share, result.ingress_only_missing_share, newest.version(),
                newest.min_coverage(), result.free_slot_share, result.duplicate_slot_share,
                result.min_steady_coverage);
+    fmt::print("{:.6f},{:.6f},{:.6f},{:.6f},{:.6f}\n", result.missing_flows.unclaimed,
+               result.missing_flows.evicted, result.missing_bytes.total,
+               result.missing_bytes.unclaimed, result.missing_bytes.evicted);
     fflush(stdout);
   }
   cluster.run_epochs(0.5);

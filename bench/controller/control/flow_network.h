@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <optional>
 #include <vector>
 
 #include "bench/controller/control/model_table.h"
@@ -11,9 +12,28 @@
 
 namespace flowstitch::controller {
 
+// Shares of an epoch's flows or bytes.
+struct MissingShares {
+  double total = 0;
+  double unclaimed = 0;  // No router of the path had a claim.
+  double evicted = 0;    // Each claim was evicted as a range. The rest of `total` was shed.
+
+  // `retained_share` is the greatest one among the claims, if there are any.
+  void add_loss(double amount, std::optional<double> retained_share) {
+    total += amount;
+    if (!retained_share) unclaimed += amount;
+    if (retained_share == 0) evicted += amount;
+  }
+  void divide_by(double divisor) {
+    *this = {total / divisor, unclaimed / divisor, evicted / divisor};
+  }
+};
+
 // Unless stated, these are shares of the epoch's flows.
 struct EpochResult {
-  double missing_share = 0;
+  // Both leave floods out. A packet is missing if it precedes or follows all records of its flow.
+  MissingShares missing_flows;
+  MissingShares missing_bytes;
   double extra_record_share = 0;
   double ingress_only_missing_share = 0;
   // Of the tables that refused flows, the slots that end free or with a duplicate.
@@ -47,17 +67,24 @@ class FlowNetwork : public LoadSource {
   const std::vector<EpochResult>& get_results() const { return results_; }
 
  private:
-  struct Flow {
-    uint64_t id = 0;
+  struct Flow : ModelFlow {
     testbed::RouteSelector selector;
+    testbed::PacketTrain train;
+    int64_t first_recorded_us = INT64_MAX;
+    int64_t last_recorded_us = INT64_MIN;
+
+    bool is_recorded() const { return first_recorded_us <= last_recorded_us; }
   };
   struct ModelPacket {
     int64_t time_us = 0;
     uint32_t flow_index = 0;  // Into flows_.
+    uint16_t length = 0;
   };
 
   void open_epoch();
   void close_epoch();
+  std::optional<double> find_retained_share(const Flow& flow, int64_t time_us);
+  void measure_losses(EpochResult& result);
 
   const testbed::Scenario& scenario_;
   int64_t start_us_;
