@@ -6,7 +6,7 @@ if(NOT CMAKE_SCRIPT_MODE_FILE)
   return()
 endif()
 
-foreach(role client collector common controller feed router)
+foreach(role admin client collector common controller feed router)
   file(GLOB_RECURSE sources ${role}/*.c ${role}/*.cc ${role}/*.h ${role}/*.proto)
   foreach(source IN LISTS sources)
     file(STRINGS ${source} includes REGEX "^(#include|import) \"")

@@ -1,10 +1,10 @@
 // `token` and `revoke` edit access.toml.
 #include <fmt/core.h>
 
+#include "admin/authority/secrets.h"
 #include "cli/command.h"
 #include "common/config/access_list.h"
 #include "common/config/revision_marker.h"
-#include "common/config/secrets.h"
 #include "common/formats/text_table.h"
 
 namespace flowstitch {

@@ -1,10 +1,10 @@
 #include <algorithm>
 
+#include "admin/authority/secrets.h"
+#include "admin/setup/setup.h"
 #include "cli/command.h"
 #include "common/base/error.h"
 #include "common/config/revision_marker.h"
-#include "common/config/secrets.h"
-#include "common/setup/setup.h"
 #include "controller/planner/context_graph.h"
 
 namespace flowstitch {

@@ -1,5 +1,6 @@
+#include "admin/authority/secrets.h"
+#include "admin/publish/cluster_state.h"
 #include "cli/command.h"
-#include "client/publish/cluster_state.h"
 #include "controller/node/maintenance_requests.h"
 
 namespace flowstitch {
@@ -23,10 +24,11 @@ void add_maintenance_commands(CLI::App& app) {
   rotate.add_option("--key-id", options->key_id, "Switch to this existing, unused key instead")
       ->check(CLI::PositiveNumber);
   rotate.callback([options] {
-    if (options->key_id == 0) {
-      options->max_used_key_id = client::synchronize_hash_keys(options->config_path);
-    }
-    controller::rotate_key(*options);
+    const uint32_t reported_id =
+        options->key_id == 0 ? admin::synchronize_hash_keys(options->config_path) : 0;
+    controller::rotate_key(*options, [&](const Deployment& deployment, uint32_t max_used_id) {
+      return add_hash_key(deployment, std::max(max_used_id, reported_id));
+    });
   });
 }
 

@@ -1,12 +1,13 @@
+#include "admin/publish/publisher.h"
 #include "cli/command.h"
-#include "client/publish/publisher.h"
+#include "client/console/status_text.h"
 #include "feed/area_tracker.h"
 #include "router/live/interface_map.h"
 
 namespace flowstitch {
 namespace {
 
-void run_publish(const std::string& config_path, const client::PublishOptions& options) {
+void run_publish(const std::string& config_path, const admin::PublishOptions& options) {
   const auto check_interfaces = [](const Deployment& deployment, const std::string& path) {
     const std::vector<std::string> names = deployment.get_router_names();
     for (RouterId router = 0; router < names.size(); ++router) {
@@ -18,14 +19,17 @@ void run_publish(const std::string& config_path, const client::PublishOptions& o
                                 const std::string& path) {
     feed::read_router_map(igp, path, deployment.get_router_names());
   };
-  client::publish_revision(config_path, options,
-                           {check_interfaces, std::bind_front(check_routers, feed::Igp::kOspf),
-                            std::bind_front(check_routers, feed::Igp::kIsis)});
+  admin::publish_revision(config_path, options,
+                          {check_interfaces, std::bind_front(check_routers, feed::Igp::kOspf),
+                           std::bind_front(check_routers, feed::Igp::kIsis)});
 }
 
 void add_publish_command(CLI::App& app) {
   const auto config_path = std::make_shared<std::string>();
-  const auto options = std::make_shared<client::PublishOptions>();
+  const auto options = std::make_shared<admin::PublishOptions>();
+  options->print_state = [](const std::string& body) {
+    fmt::print("{}", client::format_revision_text(body, read_clock_us()));
+  };
   CLI::App& command = *app.add_subcommand(
       "publish", "Sign the deployment's files as a new revision, which the running nodes apply");
   add_config_option(command, *config_path);

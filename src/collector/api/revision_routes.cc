@@ -6,7 +6,6 @@
 #include "collector/api/shard_announcement.h"
 #include "common/api/json_text.h"
 #include "common/config/revision_marker.h"
-#include "common/revision/directory_recovery.h"
 #include "common/revision/server.h"
 
 namespace flowstitch::collector {

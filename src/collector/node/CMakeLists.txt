@@ -1,3 +1,3 @@
 add_module(MODULES collector/billing collector/capacity collector/misdating collector/query
                    collector/compaction collector/top common/net
-           TEST_MODULES common/setup)
+           TEST_MODULES admin/publish)

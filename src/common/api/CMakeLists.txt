@@ -1,5 +1,5 @@
 add_module(
   MODULES common/batch common/http
   PACKAGES absl_time
-  TEST_MODULES common/api_client)
+  TEST_MODULES admin/authority common/api_client)
 target_compile_definitions(flowstitch_common_api PRIVATE FLOWSTITCH_VERSION="${PROJECT_VERSION}")

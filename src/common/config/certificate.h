@@ -9,27 +9,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/config/deployment.h"
-
 namespace flowstitch {
-
-struct CertificateRequest {
-  std::string common_name;
-  std::vector<std::string> hosts;  // Empty for a client that is never a server.
-  TlsFiles files;                  // authority_path is read; the other two are written.
-  std::string authority_key_path;
-  bool keeps_serial_number = false;  // That of the existing certificate, if there is one.
-};
-
-// Writes a self-signed authority and its private key.
-void create_authority(const std::string& common_name, const std::string& certificate_path,
-                      const std::string& key_path);
-
-// Writes a certificate. Keeps an existing private key, so a renewal replaces exactly one file.
-void issue_certificate(const CertificateRequest& request);
-
-// Whether the certificate exists, has not expired and names every one of request.hosts.
-bool is_issued(const CertificateRequest& request);
 
 // False if `key_path` is absent or holds another key than that of the PEM certificate.
 bool matches_private_key(std::string_view certificate_text, const std::string& key_path);
@@ -56,11 +36,6 @@ std::vector<CertificateSummary> parse_signed_certificates(std::string_view certi
 
 // Those that a CRL in DER revokes. Empty unless `list` is a CRL that the authority has signed.
 SerialNumbers parse_revocation_list(std::string_view list, const std::string& authority_path);
-
-// Returns a CRL in DER.
-std::string create_revocation_list(const SerialNumbers& serial_numbers,
-                                   const std::string& authority_path,
-                                   const std::string& authority_key_path);
 
 // Returns the end of the certificate's validity in Unix seconds. Throws InputError.
 int64_t read_certificate_expiry(const std::string& certificate_path);

@@ -1,4 +1,4 @@
-// Internal to config/: owns OpenSSL objects and converts them from and to bytes.
+// Owns OpenSSL objects and converts them from and to bytes.
 #pragma once
 
 #include <openssl/err.h>
@@ -20,6 +20,10 @@ inline void check_result(bool succeeded, std::string_view operation) {
   if (!succeeded) {
     throw Error("cannot {}: {}", operation, ERR_error_string(ERR_get_error(), nullptr));
   }
+}
+
+inline const uint8_t* get_unsigned_data(std::string_view bytes) {
+  return reinterpret_cast<const uint8_t*>(bytes.data());
 }
 
 // `bytes` must outlive the result.
@@ -57,18 +61,5 @@ inline Handle<EVP_PKEY> read_private_key(const std::string& path) {
   if (!key) throw InputError("{} is not a valid PEM file", path);
   return key;
 }
-
-// OpenSSL signs with any key, so a wrong one would replace valid files with invalid ones.
-struct Authority {
-  Authority(const std::string& certificate_path, const std::string& key_path)
-      : certificate(read_certificate(certificate_path)), key(read_private_key(key_path)) {
-    if (X509_check_private_key(certificate.get(), key.get()) != 1) {
-      throw InputError("{} is not the key of {}", key_path, certificate_path);
-    }
-  }
-
-  Handle<X509> certificate;
-  Handle<EVP_PKEY> key;
-};
 
 }  // namespace flowstitch

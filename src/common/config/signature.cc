@@ -5,29 +5,6 @@
 #include "common/config/pem.h"
 
 namespace flowstitch {
-namespace {
-
-const uint8_t* get_unsigned_data(std::string_view bytes) {
-  return reinterpret_cast<const uint8_t*>(bytes.data());
-}
-
-}  // namespace
-
-std::string sign_bytes(std::string_view bytes, const std::string& authority_path,
-                       const std::string& key_path) {
-  const Authority authority(authority_path, key_path);
-  const Handle<EVP_MD_CTX> context(EVP_MD_CTX_new(), EVP_MD_CTX_free);
-  size_t size = EVP_PKEY_get_size(authority.key.get());
-  std::string signature(size, '\0');
-  check_result(
-      EVP_DigestSignInit(context.get(), nullptr, EVP_sha256(), nullptr, authority.key.get()) == 1 &&
-          EVP_DigestSign(context.get(), reinterpret_cast<uint8_t*>(signature.data()), &size,
-                         get_unsigned_data(bytes), bytes.size()) == 1,
-      "sign with " + key_path);
-  signature.resize(size);
-  return signature;
-}
-
 bool is_valid_signature(std::string_view bytes, std::string_view signature,
                         const std::string& authority_path) {
   const Handle<X509> authority = read_certificate(authority_path);

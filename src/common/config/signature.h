@@ -1,4 +1,4 @@
-// Signs with an authority's key, and encrypts for a node's key.
+// Verifies an authority's signature, and encrypts for a node's key.
 #pragma once
 
 #include <string>
@@ -6,9 +6,7 @@
 
 namespace flowstitch {
 
-// ECDSA with SHA-256. Throws InputError unless `key_path` holds the key of `authority_path`.
-std::string sign_bytes(std::string_view bytes, const std::string& authority_path,
-                       const std::string& key_path);
+// ECDSA with SHA-256.
 bool is_valid_signature(std::string_view bytes, std::string_view signature,
                         const std::string& authority_path);
 

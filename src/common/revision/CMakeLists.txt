@@ -1,1 +1,1 @@
-add_module(MODULES common/net TEST_MODULES common/setup)
+add_module(MODULES common/net)

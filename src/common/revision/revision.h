@@ -13,6 +13,10 @@
 
 namespace flowstitch {
 
+inline constexpr uint32_t kRevisionFormatVersion = 1;
+// The same key signs certificates, whose encoding cannot begin with these bytes.
+inline constexpr const char* kSignaturePrefix = "flowstitch revision\n";
+
 inline constexpr const char* kConfigFileName = "deployment.toml";
 inline constexpr const char* kTopologyFileName = "initial-topology.toml";
 inline constexpr const char* kAccessFileName = "access.toml";
@@ -50,12 +54,8 @@ std::string combine_file_digests(const std::string& config_digest,
                                  const std::string& topology_digest,
                                  const std::string& access_digest);
 
-using FileContents = std::map<std::string, std::string>;  // By PublishedFile::path.
-
-// Returns a serialized pb::Revision of the files in deployment.directory, which must have the
-// authority's key. `new_tables` replace the stored ones. Throws InputError if a file is invalid.
-std::string create_revision(const Deployment& deployment, uint64_t number, int64_t now_us,
-                            const FileContents& new_tables = {});
+// The greatest revision number that the node knows. It ignores revisions up to that number.
+uint64_t get_known_revision_number(const pb::NodeReport& report);
 
 // Throws InputError if data that was stored under `running` would be misread under `next`.
 // Only the collectors from index `fixed_collector_count` on may get another first_epoch.

@@ -57,7 +57,7 @@ void drain_router(const MaintenanceRequest& options) {
   fmt::print("{} is {}\n", options.router_name, options.is_return ? "active" : "drained");
 }
 
-void rotate_key(const MaintenanceRequest& options) {
+void rotate_key(const MaintenanceRequest& options, const KeyCreator& add_key) {
   const LockedDeployment locked = lock_deployment(options.config_path);
   const Deployment& deployment = locked.deployment;
   const auto etcd = make_gateway_client(deployment, deployment.get_operator_directory());
@@ -71,17 +71,16 @@ void rotate_key(const MaintenanceRequest& options) {
     throw InputError("--key-id is {}, but hash key {} has replaced that key", options.key_id,
                      current_id);
   }
-  const uint32_t key_id =
-      options.key_id != 0
-          ? options.key_id
-          : add_hash_key(deployment, std::max({current_id, requested_id, options.max_used_key_id}));
+  const uint32_t key_id = options.key_id != 0
+                              ? options.key_id
+                              : add_key(deployment, std::max(current_id, requested_id));
   run_on_any_member(deployment, [&] { request_hash_key(*etcd, key_id); });
   fmt::print(
       "Requested hash key {}. It applies two epochs after every router has it in its {} file. "
       "Run `flowstitch publish` to send it to them.\n",
       key_id, kHashKeysFileName);
   if (options.key_id == 0 && current_id != 0 &&
-      !load_hash_keys(get_authority_directory(deployment)).contains(current_id)) {
+      !load_hash_keys(deployment.directory + "/authority").contains(current_id)) {
     fmt::print("Do not copy the files before that: they lack hash key {}, which is in force.\n",
                current_id);
   }

@@ -1,1 +1,1 @@
-add_module(MODULES testbed/oracle PACKAGES libzstd)
+add_module(MODULES admin/authority testbed/oracle PACKAGES libzstd)

@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "admin/authority/secrets.h"
 #include "common/base/directory_lock.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
-#include "common/config/secrets.h"
 #include "common/formats/network_files.h"
 
 namespace flowstitch::testbed {

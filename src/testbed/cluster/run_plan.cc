@@ -6,10 +6,10 @@
 #include <random>
 #include <sstream>
 
+#include "admin/authority/secrets.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/base/log.h"
-#include "common/config/secrets.h"
 #include "common/formats/network_files.h"
 #include "common/formats/table_reader.h"
 #include "testbed/cluster/run_directory.h"

@@ -9,11 +9,12 @@
 #include <memory>
 #include <string>
 
+#include "admin/publish/signing.h"
+#include "admin/setup/setup.h"
 #include "collector/api/revision_routes.h"
 #include "common/base/file.h"
 #include "common/protocol/shard_announcement.h"
 #include "common/revision/server.h"
-#include "common/setup/setup.h"
 #include "tests/support/memory_object_store.h"
 #include "tests/support/temporary_directory.h"
 

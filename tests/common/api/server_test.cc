@@ -8,12 +8,12 @@
 #include <future>
 #include <thread>
 
+#include "admin/authority/issuer.h"
+#include "admin/authority/secrets.h"
 #include "common/api_client/client.h"
 #include "common/base/descriptor_limit.h"
 #include "common/base/file_descriptor.h"
 #include "common/base/sleep.h"
-#include "common/config/certificate.h"
-#include "common/config/secrets.h"
 #include "common/http/client.h"
 #include "tests/support/temporary_directory.h"
 

@@ -2,8 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "admin/authority/secrets.h"
 #include "common/base/file.h"
-#include "common/config/secrets.h"
 #include "tests/support/temporary_directory.h"
 
 namespace flowstitch {

@@ -10,11 +10,11 @@
 #include <future>
 #include <thread>
 
+#include "admin/authority/secrets.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/clock/clock_record.h"
 #include "common/config/pem.h"
-#include "common/config/secrets.h"
 #include "common/http/tls_context.h"
 #include "common/net/node_clock.h"
 #include "common/net/worker_executor.h"

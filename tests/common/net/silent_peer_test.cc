@@ -6,7 +6,7 @@
 
 #include <future>
 
-#include "common/config/secrets.h"
+#include "admin/authority/secrets.h"
 #include "common/http/tls_context.h"
 #include "common/net/node_runtime.h"
 #include "common/net/socket_options.h"

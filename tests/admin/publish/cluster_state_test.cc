@@ -1,10 +1,10 @@
-#include "client/publish/cluster_state.h"
+#include "admin/publish/cluster_state.h"
 
 #include <gtest/gtest.h>
 
 #include <vector>
 
-namespace flowstitch::client {
+namespace flowstitch::admin {
 namespace {
 
 using Indexes = std::vector<size_t>;
@@ -20,4 +20,4 @@ TEST(SelectCollectorsTest, OmitsACutOffCollectorAndANewShard) {
 }
 
 }  // namespace
-}  // namespace flowstitch::client
+}  // namespace flowstitch::admin

@@ -1,4 +1,4 @@
-#include "common/revision/directory_recovery.h"
+#include "admin/publish/directory_recovery.h"
 
 #include <algorithm>
 #include <filesystem>
@@ -6,12 +6,12 @@
 #include <optional>
 #include <set>
 
+#include "admin/authority/secrets.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/config/access_list.h"
 #include "common/config/certificate.h"
 #include "common/config/revision_marker.h"
-#include "common/config/secrets.h"
 #include "common/config/signature.h"
 #include "common/protocol/message.h"
 #include "common/revision/node_files.h"
@@ -24,8 +24,6 @@ namespace fs = std::filesystem;
 
 // Reports are not signed by the authority, so one compromised node must not change the directory.
 constexpr size_t kMinReportCount = 2;
-// Nor may it exhaust the revision numbers.
-constexpr uint64_t kMaxReportedNumber = UINT32_MAX;
 
 using Messages = std::vector<std::string>;
 
@@ -325,11 +323,6 @@ void check_node_keys(const Deployment& deployment, const pb::NodeReports& report
 }
 
 }  // namespace
-
-uint64_t get_known_revision_number(const pb::NodeReport& report) {
-  return std::min(kMaxReportedNumber, std::max({report.received_number(), report.applied_number(),
-                                                report.installed_number()}));
-}
 
 std::vector<std::string> recover_directory(const Deployment& deployment,
                                            const pb::NodeReports& reports, bool is_outdated,

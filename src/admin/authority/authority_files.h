@@ -1,4 +1,4 @@
-// Internal to config/: shared by secrets.cc and revocation.cc.
+// Internal to authority/: shared by secrets.cc and revocation.cc.
 #pragma once
 
 #include <filesystem>
@@ -6,8 +6,8 @@
 #include <string_view>
 #include <vector>
 
+#include "admin/authority/issuer.h"
 #include "common/config/access_list.h"
-#include "common/config/certificate.h"
 
 namespace flowstitch {
 

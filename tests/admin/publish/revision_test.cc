@@ -8,17 +8,17 @@
 #include <functional>
 #include <optional>
 
+#include "admin/authority/issuer.h"
+#include "admin/authority/secrets.h"
+#include "admin/publish/directory_recovery.h"
+#include "admin/setup/setup.h"
 #include "common/base/file.h"
 #include "common/config/access_list.h"
-#include "common/config/certificate.h"
 #include "common/config/pem.h"
 #include "common/config/revision_marker.h"
-#include "common/config/secrets.h"
 #include "common/config/signature.h"
 #include "common/protocol/message.h"
-#include "common/revision/directory_recovery.h"
 #include "common/revision/node_files.h"
-#include "common/setup/setup.h"
 #include "tests/support/temporary_directory.h"
 
 namespace flowstitch {

@@ -1,4 +1,4 @@
-#include "client/publish/cluster_state.h"
+#include "admin/publish/cluster_state.h"
 
 #include <algorithm>
 #include <atomic>
@@ -11,14 +11,14 @@
 #include <utility>
 #include <vector>
 
+#include "admin/publish/directory_recovery.h"
 #include "common/base/error.h"
 #include "common/base/sleep.h"
 #include "common/config/revision_marker.h"
 #include "common/config/secrets.h"
 #include "common/protocol/message.h"
-#include "common/revision/directory_recovery.h"
 
-namespace flowstitch::client {
+namespace flowstitch::admin {
 namespace {
 
 constexpr std::chrono::seconds kMinorityTimeout(1);
@@ -119,4 +119,4 @@ uint32_t synchronize_hash_keys(const std::string& config_path) {
                               read_clock_us());
 }
 
-}  // namespace flowstitch::client
+}  // namespace flowstitch::admin

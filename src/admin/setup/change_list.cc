@@ -1,4 +1,4 @@
-#include "common/setup/change_list.h"
+#include "admin/setup/change_list.h"
 
 #include <fmt/chrono.h>
 

@@ -1,16 +1,16 @@
-#include "common/setup/setup.h"
+#include "admin/setup/setup.h"
 
 #include <algorithm>
 #include <filesystem>
 #include <map>
 #include <random>
 
+#include "admin/authority/secrets.h"
+#include "admin/setup/change_list.h"
 #include "common/base/error.h"
-#include "common/config/secrets.h"
 #include "common/formats/graph_builder.h"
 #include "common/formats/network_files.h"
 #include "common/formats/text.h"
-#include "common/setup/change_list.h"
 
 namespace flowstitch {
 namespace {

@@ -5,11 +5,11 @@
 #include <map>
 #include <sstream>
 
+#include "admin/authority/authority_files.h"
+#include "admin/authority/secrets.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/base/log.h"
-#include "common/config/authority_files.h"
-#include "common/config/secrets.h"
 
 namespace flowstitch {
 namespace {
@@ -236,11 +236,6 @@ size_t extend_etcd_revocation_list(const Deployment& deployment, SerialNumbers s
     copy_secret(deployment, kEtcdRevocationListFileName, get_etcd_directory(deployment, index));
   }
   return serial_numbers.size() - listed.size();
-}
-
-SerialNumbers load_etcd_revocations(const Deployment& deployment, const fs::path& directory) {
-  return parse_revocation_list(read_optional_file(directory / kEtcdRevocationListFileName),
-                               get_etcd_authority_path(deployment));
 }
 
 std::set<std::string> list_revoked_directories(const Deployment& deployment) {

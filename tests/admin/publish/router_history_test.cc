@@ -3,8 +3,8 @@
 
 #include <string>
 
+#include "admin/setup/setup.h"
 #include "common/base/file.h"
-#include "common/setup/setup.h"
 #include "tests/support/temporary_directory.h"
 
 namespace flowstitch {

@@ -5,14 +5,11 @@
 #include <string>
 #include <vector>
 
+#include "admin/publish/signing.h"
 #include "common/config/deployment.h"
-#include "common/revision/revision.h"
 #include "common/revision/revision.pb.h"
 
 namespace flowstitch {
-
-// The greatest revision number that the node knows. It ignores revisions up to that number.
-uint64_t get_known_revision_number(const pb::NodeReport& report);
 
 // Adds the revocations, certificates and hash keys that only the cluster has. Renews the
 // certificates if `is_outdated`, or if a node has later ones. Returns messages for the operator.

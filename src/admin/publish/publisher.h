@@ -6,7 +6,7 @@
 
 #include "common/config/deployment.h"
 
-namespace flowstitch::client {
+namespace flowstitch::admin {
 
 struct PublishOptions {
   std::string interfaces_path;  // If one of these is empty, that of the previous revision stays.
@@ -14,6 +14,7 @@ struct PublishOptions {
   std::string isis_routers_path;
   double timeout_seconds = 60;
   bool is_forced = false;
+  std::function<void(const std::string& body)> print_state;  // Gets the answer of /v1/revision.
 };
 
 // Each throws InputError if the nodes would refuse the table at `path`.
@@ -29,4 +30,4 @@ struct TableChecks {
 void publish_revision(const std::string& config_path, const PublishOptions& options,
                       const TableChecks& checks);
 
-}  // namespace flowstitch::client
+}  // namespace flowstitch::admin

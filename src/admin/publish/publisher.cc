@@ -1,4 +1,4 @@
-#include "client/publish/publisher.h"
+#include "admin/publish/publisher.h"
 
 #include <algorithm>
 #include <filesystem>
@@ -6,19 +6,18 @@
 #include <thread>
 #include <utility>
 
-#include "client/console/status_text.h"
-#include "client/publish/cluster_state.h"
+#include "admin/authority/secrets.h"
+#include "admin/publish/cluster_state.h"
+#include "admin/publish/directory_recovery.h"
 #include "common/api_client/client.h"
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/config/certificate.h"
 #include "common/config/revision_marker.h"
-#include "common/config/secrets.h"
 #include "common/formats/network_files.h"
-#include "common/revision/directory_recovery.h"
 #include "common/revision/revision.h"
 
-namespace flowstitch::client {
+namespace flowstitch::admin {
 namespace {
 
 namespace fs = std::filesystem;
@@ -64,7 +63,8 @@ const ApiClient& post_revision(const std::vector<std::shared_ptr<ApiClient>>& cl
 }
 
 // Returns the nodes that are behind, none of which is running.
-Json wait_for_nodes(const ApiClient& client, uint64_t number, double timeout_seconds) {
+Json wait_for_nodes(const ApiClient& client, uint64_t number, const PublishOptions& options) {
+  const double timeout_seconds = options.timeout_seconds;
   const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + convert_to_us(timeout_seconds);
   while (true) {
     const std::string body = client.fetch({.path = kRevisionPath});
@@ -79,7 +79,7 @@ Json wait_for_nodes(const ApiClient& client, uint64_t number, double timeout_sec
       std::this_thread::sleep_for(kPollInterval);
       continue;
     }
-    fmt::print("{}", format_revision_text(body, read_clock_us()));
+    options.print_state(body);
     if (pending_count == 0) return nodes;
     throw Error("revision {} is published, but {} running nodes are still behind after {} s",
                 number, pending_count, timeout_seconds);
@@ -161,7 +161,7 @@ void publish_revision(const std::string& config_path, const PublishOptions& opti
   clear_unverified_tokens(deployment);
   locked.lock = FileDescriptor();  // Nodes on this host need it to apply the revision.
   fmt::print(stderr, "Published revision {}; waiting for the running nodes\n", number);
-  check_etcd_members(deployment, reports, wait_for_nodes(client, number, options.timeout_seconds));
+  check_etcd_members(deployment, reports, wait_for_nodes(client, number, options));
 }
 
-}  // namespace flowstitch::client
+}  // namespace flowstitch::admin

@@ -10,7 +10,7 @@
 #include "common/api_client/client.h"
 #include "common/revision/revision.pb.h"
 
-namespace flowstitch::client {
+namespace flowstitch::admin {
 
 inline constexpr const char* kRevisionPath = "/v1/revision";
 
@@ -33,4 +33,4 @@ ClusterState fetch_cluster_state(const Deployment& deployment);
 // Adds the routers' hash keys to the directory. Returns the result of prepare_key_rotation.
 uint32_t synchronize_hash_keys(const std::string& config_path);
 
-}  // namespace flowstitch::client
+}  // namespace flowstitch::admin

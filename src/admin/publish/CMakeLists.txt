@@ -1,0 +1,1 @@
+add_module(MODULES admin/setup common/api_client common/revision)

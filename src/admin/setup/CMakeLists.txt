@@ -1,0 +1,1 @@
+add_module(MODULES admin/authority common/formats)

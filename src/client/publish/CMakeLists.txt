@@ -1,1 +1,0 @@
-add_module(MODULES client/console common/api_client common/revision)

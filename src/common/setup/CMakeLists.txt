@@ -1,1 +1,0 @@
-add_module(MODULES common/config common/formats)
