@@ -186,6 +186,12 @@ void update_node_directories(const Deployment& deployment) {
   mark_all_directories(deployment, read_revision_marker(deployment.directory));
 }
 
+void store_table(const Deployment& deployment, const std::string& file_name,
+                 std::string_view text) {
+  write_file(get_authority_directory(deployment) / file_name, text);
+  write_file(fs::path(deployment.directory) / file_name, text);
+}
+
 void renew_certificates(const Deployment& deployment) {
   for (const CertificateRequest& request : list_certificates(deployment)) {
     reissue_certificate(deployment, request);

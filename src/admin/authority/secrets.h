@@ -21,6 +21,9 @@ void initialize_deployment(const Deployment& deployment, const Topology& topolog
 // Writes what the nodes' directories lack, including certificates for changed host names.
 void update_node_directories(const Deployment& deployment);
 
+// Writes a table such as ospf-routers.csv to the directory, and makes it part of later revisions.
+void store_table(const Deployment& deployment, const std::string& file_name, std::string_view text);
+
 // Replaces every node, etcd and operator certificate. The authorities stay.
 void renew_certificates(const Deployment& deployment);
 

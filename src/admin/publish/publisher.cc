@@ -41,7 +41,7 @@ void read_new_table(const std::string& new_path, const fs::path& published_path,
 void mark_as_published(const Deployment& deployment, uint64_t number) {
   for (const char* name : kHostTableFileNames) {
     const fs::path path = get_authority_directory(deployment) / name;
-    if (fs::exists(path)) write_file(fs::path(deployment.directory) / name, read_file(path));
+    if (fs::exists(path)) store_table(deployment, name, read_file(path));
   }
   mark_all_directories(deployment, number);
 }

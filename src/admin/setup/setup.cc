@@ -86,8 +86,9 @@ void replace_topology(DeploymentFiles& files, const Topology& imported,
 // Reads the input files and writes none. New routers are active from `first_epoch`.
 void apply_inputs(DeploymentFiles& files, const NetworkInputs& inputs, Epoch first_epoch) {
   std::vector<RouterConfig>& routers = files.deployment.routers;
-  if (!inputs.topology_path.empty()) {
-    replace_topology(files, read_topology(inputs.topology_path),
+  if (inputs.topology || !inputs.topology_path.empty()) {
+    replace_topology(files,
+                     inputs.topology ? *inputs.topology : read_topology(inputs.topology_path),
                      {.record_budget = inputs.budget.value_or(get_default_budget(files.deployment)),
                       .is_edge = inputs.demands_path.empty(),
                       .first_epoch = first_epoch});

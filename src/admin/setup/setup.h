@@ -19,6 +19,7 @@ struct NetworkInputs {
   std::vector<std::pair<std::string, std::string>> renames;  // Old and new name. Updates only.
   // Optional. Throws to refuse the resulting topology, before any file is written.
   std::function<void(const Topology&)> check_topology;
+  std::optional<Topology> topology;  // Replaces topology_path.
 };
 
 struct ServerLayout {

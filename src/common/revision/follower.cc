@@ -155,6 +155,8 @@ void RevisionFollower::apply_pending_deployment() {
       is_transport_updated_ = true;
     }
     if (!handle_deployment_(*pending_)) return;
+  } catch (const UnappliedChange& change) {
+    restart_reason_ = change.what();
   } catch (const std::exception& error) {
     return record_failure(
         fmt::format("cannot apply revision {}: {}", pending_->revision_number, error.what()));

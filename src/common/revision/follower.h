@@ -5,12 +5,20 @@
 #include <optional>
 #include <string>
 
+#include "common/base/error.h"
 #include "common/net/worker_executor.h"
 #include "common/revision/node_files.h"
 
 namespace flowstitch {
 
 class RevisionServer;
+
+// A DeploymentHandler throws this once it has applied all that a running process can. The revision
+// then counts as applied, and the text is the node's problem.
+class UnappliedChange : public InputError {
+ public:
+  using InputError::InputError;
+};
 
 // Gives a role the deployment of a new revision, on the event loop. Returns false to be called
 // again at the next tick. An exception is reported to the collectors, and the call is repeated
