@@ -11,7 +11,9 @@ namespace {
 
 // A slower answer would agree with too many clocks.
 constexpr int64_t kMaxVoteRoundTripUs = 2 * kSecondUs;
-constexpr int64_t kAdmissionRequestIntervalUs = 100 * kMillisecondUs;
+// It doubles with each request. Otherwise thousands of routers that start together send more
+// requests than a collector answers within kMaxVoteRoundTripUs, and none is ever admitted.
+constexpr int64_t kMinAdmissionIntervalUs = 100 * kMillisecondUs;
 constexpr int64_t kHoldoverRequestIntervalUs = kSecondUs;
 constexpr int64_t kOffsetLifetimeUs = 3 * kHoldoverRequestIntervalUs;
 constexpr int64_t kWaitLogIntervalUs = 10 * kSecondUs;
@@ -48,7 +50,7 @@ void ClockAgreement::handle_tick(int64_t /*now_us*/) {
   clock_.check_system_clock();
   const int64_t boot_us = clock_.read_boot_us();
   const int64_t interval_us =
-      clock_.is_admitted() ? kHoldoverRequestIntervalUs : kAdmissionRequestIntervalUs;
+      clock_.is_admitted() ? kHoldoverRequestIntervalUs : admission_interval_us_;
   if (!needs_votes()) {
     votes_.clear();
   } else if (!request_boot_us_ || boot_us - *request_boot_us_ >= interval_us) {
@@ -82,6 +84,9 @@ std::map<NodeId, int64_t> ClockAgreement::list_system_offsets_us() const {
 
 void ClockAgreement::send_requests(int64_t boot_us) {
   request_boot_us_ = boot_us;
+  const int64_t max_interval_us = std::min(options_.timing.epoch_us / 20, kSecondUs);
+  admission_interval_us_ =
+      std::max(std::min(2 * admission_interval_us_, max_interval_us), kMinAdmissionIntervalUs);
   votes_.clear();
   pb::ClockMessage header;
   header.mutable_request()->set_send_boot_us(boot_us);

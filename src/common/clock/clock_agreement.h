@@ -70,6 +70,7 @@ class ClockAgreement final : public StateMachine {
   TaskExecutor& executor_;
   std::map<uint16_t, ReceivedVote> votes_;  // By collector index, since the last request.
   std::optional<int64_t> request_boot_us_;
+  int64_t admission_interval_us_ = 0;  // Between the last request and the next.
   int64_t wait_log_boot_us_;
   bool was_in_holdover_ = false;
   std::optional<pb::ClockRecord> saved_record_;

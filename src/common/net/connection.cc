@@ -93,13 +93,15 @@ void Connection::close_if_revoked() {
 
 // After a long partition, a new connection delivers at once, whereas the old one waits for its
 // exponentially delayed retransmission. TCP_USER_TIMEOUT would also drop a peer that reads slowly.
-void Connection::close_if_silent(int64_t monotonic_us) {
-  asio::post(stream_.get_executor(), [this, self = shared_from_this(), monotonic_us] {
+// The handler reads the time itself, because it can wait for seconds on a busy host.
+void Connection::close_if_silent() {
+  asio::post(stream_.get_executor(), [this, self = shared_from_this()] {
     if (!is_established_) return;
+    const int64_t check_start_us = read_clock_us(CLOCK_MONOTONIC);
     const uint32_t segment_count = count_received_segments(stream_.next_layer().native_handle());
     if (std::exchange(received_segment_count_, segment_count) != segment_count) {
-      last_segment_us_ = monotonic_us;
-    } else if (monotonic_us - last_segment_us_ >= kSilenceTimeoutUs) {
+      last_segment_us_ = read_clock_us(CLOCK_MONOTONIC);
+    } else if (check_start_us - last_segment_us_ >= kSilenceTimeoutUs) {
       close_socket("Connection timed out");
     }
   });

@@ -48,8 +48,8 @@ class Connection : public std::enable_shared_from_this<Connection> {
   void send_message(Message message);
   void close(const std::string& reason);
   void close_if_revoked();
-  // Call it once per second, with the time of CLOCK_MONOTONIC.
-  void close_if_silent(int64_t monotonic_us);
+  // Call it once per second.
+  void close_if_silent();
 
   size_t get_queued_bytes() const { return queued_bytes_; }
   // Empty on the server side until the handshake ends.

@@ -145,7 +145,7 @@ void TlsTransport::close_silent_connections() {
   const int64_t now_us = read_clock_us(CLOCK_MONOTONIC);
   if (now_us - last_silence_check_us_ < kSecondUs) return;
   last_silence_check_us_ = now_us;
-  for (const auto& [address, connection] : open_connections_) connection->close_if_silent(now_us);
+  for (const auto& [address, connection] : open_connections_) connection->close_if_silent();
 }
 
 bool TlsTransport::is_key_revoked(const std::string& key_digest) {

@@ -119,6 +119,21 @@ TEST_F(ClockAgreementTest, StepsOfAllClocksMoveNoTimeEvenAcrossRestarts) {
   }
 }
 
+// A collector that answers fewer requests than all routers send would soon answer too late.
+TEST_F(ClockAgreementTest, AWaitingRouterSlowsItsRequestsToOnePerSecond) {
+  const Timing timing{60 * kSecondUs, kTiming.clock_error_us, 0};
+  TestHost host;
+  const HostClocks clocks{"boot", [&] { return host.boot_us; }, [&] { return true_us_; }};
+  AdmittedClock clock(timing, clocks, {});
+  ClockAgreement agreement({kRouter, timing, kReplicaCount, {}}, clock, host, host);
+  const auto count_requests = [&](int64_t end_us) {
+    for (; host.boot_us < end_us; host.boot_us += kTickUs) agreement.handle_tick(0);
+    return std::exchange(host.outbox, {}).size() / kReplicaCount;
+  };
+  EXPECT_EQ(count_requests(kSecondUs), 4);
+  EXPECT_EQ(count_requests(11 * kSecondUs), 10);
+}
+
 TEST_F(ClockAgreementTest, AStepWhileTheProcessIsDownMovesNoTime) {
   for (const uint16_t index : {0, 1, 2}) stop_process(get_collector(index));
   hosts_[kRouter].step_us = -kHourUs;

@@ -5,6 +5,7 @@
 #include <boost/asio/ssl/stream.hpp>
 
 #include <future>
+#include <thread>
 
 #include "admin/authority/secrets.h"
 #include "common/http/tls_context.h"
@@ -83,6 +84,36 @@ TEST(SilentPeerTest, ClosesTheConnectionToASilentPeerButNotToOneThatDoesNotRead)
   runtime.run({&waiter}, 100 * kMillisecondUs);
   EXPECT_GT(transport.get_queued_bytes({Role::kCollector, 0}), 0);
   EXPECT_EQ(transport.get_queued_bytes({Role::kCollector, 1}), 0);
+}
+
+// The check that is queued before the stall runs after it, just before the next check.
+TEST(SilentPeerTest, AStalledEventLoopDoesNotCountAsThePeersSilence) {
+  const TemporaryDirectory directory;
+  UnreadServer paused_server;
+  Deployment deployment{.directory = directory.get_path(), .routers = {{"a"}, {"b"}}};
+  deployment.collectors = {{paused_server.get_address(), {"127.0.0.1", 1}},
+                           {{"127.0.0.1", 2}, {"127.0.0.1", 3}},
+                           {{"127.0.0.1", 4}, {"127.0.0.1", 5}}};
+  initialize_deployment(deployment, {deployment.get_router_names(), {}});
+  NodeRuntime runtime(deployment, {Role::kRouter, 0}, {});
+  Transport& transport = runtime.get_transport();
+  const NodeId collector{Role::kCollector, 0};
+  transport.send_message(collector,
+                         {Channel::kUpload, {}, SharedBytes(std::string(kMaxMessageBytes, 'x'))});
+  const std::future<void> server =
+      std::async(std::launch::async, [&] { paused_server.accept_connection(deployment, 0); });
+
+  int connected_tick_count = 0;
+  TickHandler staller([&](int64_t /*now_us*/) {
+    if (transport.get_peer_release(collector)) ++connected_tick_count;
+    if (connected_tick_count == 2) {
+      runtime.post_task(
+          [] { std::this_thread::sleep_for(std::chrono::microseconds(kSilenceTimeoutUs)); });
+    }
+    if (connected_tick_count == 4) runtime.stop();
+  });
+  runtime.run({&staller}, 1100 * kMillisecondUs);
+  EXPECT_GT(transport.get_queued_bytes(collector), 0);
 }
 
 }  // namespace
