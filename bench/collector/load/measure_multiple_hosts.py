@@ -1,4 +1,4 @@
-"""Run the design target or the next target on several hosts. See "Several hosts" in docs/testbed.md.
+"""Run the design target or the next one on several hosts. See "Several hosts" in docs/testbed.md.
 
 `prepare` writes the scenario and the plan of the run. `rehearse` runs every host of that plan on
 this machine, for which their names must be loopback addresses. `search` times the query command
