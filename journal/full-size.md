@@ -25,6 +25,8 @@ A link event got its version after 15 s in the median. By the report's estimate,
    The routers' tables and encoders alone exceed one machine of 32 cores, so this needs the 36 hosts above.
 3. With streamed uploads and a merge on arrival, how far is the close from what plain TCP needs on the same hosts, when every table is full? Are a flood's bystanders spared
    there, and how soon does `watch` alert with 1,000 routers? The same 36 hosts answer that.
+4. What breaks first at the next target, and does the credits' window limit the upload over new connections and with a site cut off? Whether a replica copes with
+   twice the records, and the leader with four times the pairs, needs the full flow scale: 24 collectors and 54 hosts of routers, for three epochs.
 
 ## The report and the controller redesigned
 
