@@ -84,8 +84,11 @@ class PacketSource {
   // The greatest used share of the queue since the previous call.
   virtual double take_peak_queue_share() { return 0; }
 
-  // The names of the external ports, by PortIndex; that of kNoPort is empty. They never change.
+  // The names of the external ports, by PortIndex; that of kNoPort is empty.
   virtual std::vector<std::string> get_port_names() const { return {""}; }
+  // The only call that changes them. It must be made between two epochs, when the watermark has
+  // reached the limit.
+  virtual void update_port_names() {}
   // True if named ports are counted apart from these packets, after their output queues.
   virtual bool has_port_counters() const { return false; }
 

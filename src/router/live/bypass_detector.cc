@@ -20,13 +20,16 @@ std::optional<CaptureDrop> BypassDetector::compare_counters(int64_t now_us, int6
   const auto count_unseen_frames = [this](const auto& entry) {
     return entry.second.comparison.count_unseen_frames(count_seen_frames(entry.first));
   };
+  if (port_check_.valid()) {
+    if (port_check_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+      return std::nullopt;
+    port_check_.get();
+  }
   if (!has_elapsed(now_us, sample_us_, kMaxHookDelayUs) &&
-      (std::ranges::any_of(buckets_, count_unseen_frames) ||
-       (ports_ && ports_->has_unseen_frames()))) {
+      std::ranges::any_of(buckets_, count_unseen_frames)) {
     return std::nullopt;
   }
   compared_us_ = sample_us_;
-  if (ports_) ports_->finish_check();
   std::optional<CaptureDrop> drop = std::exchange(xdp_drop_, std::nullopt);
   for (auto& entry : buckets_) {
     auto& [index, bucket] = entry;
@@ -49,8 +52,7 @@ std::optional<CaptureDrop> BypassDetector::compare_counters(int64_t now_us, int6
 void BypassDetector::take_samples(int64_t now_us, bool has_change) {
   // The second sample of an interface sets the limit against which later ones are compared.
   sample_interval_us_ = has_change || sample_us_ == 0 ? 2 * kMaxSoftwareCounterDelayUs : kSecondUs;
-  const KernelInterfaces interfaces = list_kernel_interfaces();
-  if (ports_) ports_->start_check(interfaces, now_us, has_change);
+  KernelInterfaces interfaces = list_kernel_interfaces();
   detect_xdp(interfaces, now_us);
   std::map<size_t, std::pair<Bucket, DriverCounts>> samples;
   for (const auto& [index, interface] : interfaces) {
@@ -71,6 +73,9 @@ void BypassDetector::take_samples(int64_t now_us, bool has_change) {
     bucket.comparison.add_sample({now_us, clock_.read_time_us()}, seen_count, sample.second);
   }
   sample_us_ = now_us;
+  if (ports_ == nullptr) return;
+  port_check_ = std::async(std::launch::async, &PortCounters::check_counters, ports_,
+                           std::move(interfaces), now_us, has_change, std::exchange(port_map_, {}));
 }
 
 // No counter shows whether such a program passes every frame.

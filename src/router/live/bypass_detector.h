@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <future>
 #include <map>
 #include <optional>
 #include <string>
@@ -21,6 +22,8 @@ class BypassDetector {
                  InterfaceMonitor& monitor, PortCounters* ports)
       : clock_(clock), program_(program), monitor_(monitor), ports_(ports) {}
 
+  // Gives it to the port counters at the next comparison.
+  void set_port_map(InterfaceMap map) { port_map_ = std::move(map); }
   // Starts a comparison each second, and if the last one is older than `required_us`. Returns the
   // loss of a comparison that has ended.
   std::optional<CaptureDrop> compare_counters(int64_t now_us, int64_t required_us);
@@ -44,6 +47,8 @@ class BypassDetector {
   const CaptureProgram& program_;
   InterfaceMonitor& monitor_;
   PortCounters* ports_;
+  std::optional<InterfaceMap> port_map_;
+  std::future<void> port_check_;  // On a thread, because its time grows with the number of ports.
   std::map<size_t, Bucket> buckets_;
   bool has_xdp_ = false;  // At sample_us_.
   std::optional<CaptureDrop> xdp_drop_;

@@ -116,10 +116,10 @@ bool CompactReader::add_context(const CaptureRing::Cursor& cursor, int64_t earli
   const uint32_t interfaces = std::bit_cast<std::array<uint32_t, 4>>(record)[0] / kRecordKindCount;
   CachedContext& context = find_context(interfaces);
   if (record.kind <= kGeneralRecord || context.interfaces == interfaces) return false;
-  const InterfaceRole input = monitor_.find_role(record.input_index, earliest_us);
+  const InterfaceRole input = monitor_.find_unchanged_role(record.input_index, earliest_us);
   const InterfaceRole output = record.output_index == kDroppedOutput
                                    ? InterfaceRole{InterfaceRole::Kind::kCaptured, kDiscardHop}
-                                   : monitor_.find_role(record.output_index, earliest_us);
+                                   : monitor_.find_unchanged_role(record.output_index, earliest_us);
   if (!input.is_captured() || !output.is_captured() ||
       monitor_.find_tunnel_kind(record.input_index) != TunnelKind::kNone ||
       monitor_.find_tunnel_kind(record.output_index) != TunnelKind::kNone) {

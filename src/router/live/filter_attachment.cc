@@ -111,14 +111,24 @@ bool FilterAttachment::is_attached() const {
   return query_classic_filter(location_) == query_bpf_information<bpf_prog_info>(program_).id;
 }
 
-void FilterAttachment::attach_filter(bool uses_classic_tc) {
+void FilterAttachment::attach_filter(FilterHook hook) {
   remove_link();
-  if (!uses_classic_tc) link_ = create_tcx_link(location_, program_);
-  if (link_.get() < 0) return attach_classic_filter(location_, program_);
+  if (hook == FilterHook::kPreferTcx && try_attach_link()) return;
+  try {
+    attach_classic_filter(location_, program_);
+  } catch (const Error&) {
+    if (hook != FilterHook::kPreferClassic || !try_attach_link()) throw;
+  }
+}
+
+bool FilterAttachment::try_attach_link() {
+  link_ = create_tcx_link(location_, program_);
+  if (link_.get() < 0) return false;
   detach_classic_filter(location_);  // An earlier process may have left it.
   if (!pin_path_.empty() && bpf_obj_pin(link_.get(), pin_path_.c_str()) != 0) {
     throw Error("cannot pin the filter as {}: {}", pin_path_, strerror(errno));
   }
+  return true;
 }
 
 void FilterAttachment::detach_filter() {

@@ -21,6 +21,10 @@ constexpr int64_t kScanIntervalUs = kSecondUs;
 constexpr int64_t kRemovedInterfaceLifetimeUs = 10 * kSecondUs;
 // Each check takes several system calls, during which no packet is read.
 constexpr size_t kUnpromptedChecksPerScan = 8;
+// The filters that a scan does not attach within this time wait until the rings have been read.
+constexpr int64_t kMaxAttachTimeUs = 10 * kMillisecondUs;
+// The kernel takes this memory only for unread notifications. A new interface causes about 20 KiB.
+constexpr int kNotificationBufferBytes = 64 << 20;
 
 }  // namespace
 
@@ -36,7 +40,11 @@ InterfaceMonitor::InterfaceMonitor(InterfaceMap map, const CaptureProgram& progr
            sizeof(address)) != 0) {
     throw Error("cannot subscribe to interface changes: {}", strerror(errno));
   }
+  // If this fails, an overflow is more likely, and is a gap.
+  setsockopt(notification_socket_.get(), SOL_SOCKET, SO_RCVBUFFORCE, &kNotificationBufferBytes,
+             sizeof(kNotificationBufferBytes));
   scan_interfaces(0);
+  update_port_names();
   if (has_attach_error_) {
     throw Error("live capture cannot start until every interface accepts the filter or is ignored");
   }
@@ -104,11 +112,11 @@ bool InterfaceMonitor::scan_interfaces(int64_t now_us) {
   schedule_checks();
   cached_roles_.fill({});
 
-  bool has_tunnel = is_srv6_enabled();
-  for (const auto& [index, kernel_interface] : kernel_interfaces) {
-    update_role(kernel_interface, now_us, interfaces_[index]);
-    has_tunnel |= kernel_interface.is_tunnel() && kernel_interface.is_up;
-  }
+  update_roles(kernel_interfaces, now_us);
+  const bool has_tunnel =
+      is_srv6_enabled() || std::ranges::any_of(kernel_interfaces, [](const auto& entry) {
+        return entry.second.is_tunnel() && entry.second.is_up;
+      });
   for (const auto& [index, kernel_interface] : kernel_interfaces) {
     if (!interfaces_[index].role.is_captured()) continue;
     for (int parent = kernel_interface.vlan_parent_index; kernel_interfaces.contains(parent);
@@ -117,7 +125,25 @@ bool InterfaceMonitor::scan_interfaces(int64_t now_us) {
     }
   }
   update_tunnel_kinds(kernel_interfaces);
-  std::vector<int> unfiltered_indexes;
+  const bool is_start = now_us == 0;
+  const std::vector<int> unfiltered_indexes = update_filters(
+      kernel_interfaces, is_start ? INT64_MAX : read_clock_us(CLOCK_MONOTONIC) + kMaxAttachTimeUs);
+  tunnel_endpoints_ = has_tunnel ? list_routable_addresses() : std::vector<std::string>{};
+  if (unfiltered_indexes.empty() || is_start) return true;
+  // An interface that is still unused now that it has the filter has lost nothing.
+  const KernelInterfaces current_interfaces = list_kernel_interfaces();
+  return std::ranges::all_of(unfiltered_indexes, [&](int index) {
+    return current_interfaces.contains(index) && !current_interfaces.at(index).may_have_traffic();
+  });
+}
+
+std::vector<int> InterfaceMonitor::update_filters(const KernelInterfaces& kernel_interfaces,
+                                                  int64_t deadline_us) {
+  const auto uses_tcx = [](const Interface& interface) {
+    return std::ranges::any_of(interface.filters, &FilterAttachment::uses_tcx);
+  };
+  std::vector<int> indexes;
+  size_t tcx_count = 0;
   for (const auto& [index, kernel_interface] : kernel_interfaces) {
     Interface& interface = interfaces_[index];
     if (std::exchange(interface.needs_check, false) &&
@@ -128,17 +154,31 @@ bool InterfaceMonitor::scan_interfaces(int64_t now_us) {
     if (count_needed_filters(interface) == 0) {
       interface.filters.clear();
     } else if (interface.filters.size() != count_needed_filters(interface)) {
-      attach_filters(index, kernel_interface.is_ethernet, interface);
-      unfiltered_indexes.push_back(index);
+      indexes.push_back(index);
+      continue;
     }
+    tcx_count += uses_tcx(interface);
   }
-  tunnel_endpoints_ = has_tunnel ? list_routable_addresses() : std::vector<std::string>{};
-  if (unfiltered_indexes.empty()) return true;
-  // An interface that is still unused now that it has the filter has lost nothing.
-  const KernelInterfaces current_interfaces = list_kernel_interfaces();
-  return std::ranges::all_of(unfiltered_indexes, [&](int index) {
-    return current_interfaces.contains(index) && !current_interfaces.at(index).may_have_traffic();
+  // The links and the busiest interfaces get the faster hook, and get it first.
+  std::ranges::stable_sort(indexes, std::greater(), [&](int index) {
+    const KernelInterface& counts = kernel_interfaces.at(index);
+    const RouterId neighbor = interfaces_[index].role.neighbor;
+    return std::pair(is_router(neighbor), counts.received_count + counts.transmitted_count);
   });
+  std::vector<int> unfiltered_indexes;
+  for (const int index : indexes) {
+    Interface& interface = interfaces_[index];
+    if (!interface.was_ignored) unfiltered_indexes.push_back(index);
+    if (index != indexes.front() && read_clock_us(CLOCK_MONOTONIC) > deadline_us) {
+      scan_us_ = 0;
+      continue;
+    }
+    attach_filters(index, kernel_interfaces.at(index).is_ethernet,
+                   choose_hook(uses_classic_tc_, tcx_count), interface);
+    interface.was_ignored = false;
+    tcx_count += uses_tcx(interface);
+  }
+  return unfiltered_indexes;
 }
 
 void InterfaceMonitor::update_tunnel_kinds(const KernelInterfaces& kernel_interfaces) {
@@ -179,10 +219,46 @@ void InterfaceMonitor::schedule_checks() {
   }
 }
 
-void InterfaceMonitor::update_role(const KernelInterface& kernel_interface, int64_t now_us,
-                                   Interface& interface) {
-  const InterfaceRole role = map_.find_kernel_role(kernel_interface);
-  if (!interface.name.empty() && role != interface.role) interface.role_since_us = now_us;
+void InterfaceMonitor::update_roles(const KernelInterfaces& kernel_interfaces, int64_t now_us) {
+  InterfaceMap map = map_.resolve_roles(kernel_interfaces);
+  for (const auto& [index, kernel_interface] : kernel_interfaces)
+    update_role(map, kernel_interface, now_us, interfaces_[index]);
+  std::ranges::sort(map.alias_errors);
+  for (const std::string& error : map.alias_errors) {
+    if (!std::ranges::binary_search(alias_errors_, error)) log_error("{}", error);
+  }
+  alias_errors_ = std::move(map.alias_errors);
+  scanned_port_names_ = std::move(map.port_names);
+}
+
+void InterfaceMonitor::update_port_names() {
+  if (port_names_ == scanned_port_names_) return;
+  port_names_ = scanned_port_names_;
+  port_indexes_.clear();
+  for (const std::string& name : port_names_) port_indexes_.emplace(name, port_indexes_.size());
+  for (auto& [index, interface] : interfaces_) {
+    const auto port = port_indexes_.find(interface.port_name);
+    interface.role.port = port == port_indexes_.end() ? kNoPort : port->second;
+    interface.previous_role.port = kNoPort;
+  }
+  cached_roles_.fill({});
+}
+
+void InterfaceMonitor::update_role(const InterfaceMap& map, const KernelInterface& kernel_interface,
+                                   int64_t now_us, Interface& interface) {
+  InterfaceRole role = map.find_kernel_role(kernel_interface);
+  interface.port_name = map.port_names[role.port];
+  const auto port = port_indexes_.find(interface.port_name);
+  role.port = interface.role.port;  // The port is no part of a packet's context.
+  if (!interface.name.empty() && role != interface.role) {
+    // A new map applies from now on, but the kernel has changed at an unknown time.
+    const bool is_map_change = interface.name == kernel_interface.name &&
+                               interface.master_index == kernel_interface.master_index;
+    interface.previous_role = is_map_change ? interface.role : InterfaceRole{};
+    interface.previous_since_us = std::exchange(interface.role_since_us, now_us);
+    interface.was_ignored = interface.previous_role.kind == InterfaceRole::Kind::kIgnored;
+  }
+  if (port != port_indexes_.end()) role.port = port->second;
   interface.name = kernel_interface.name;
   interface.role = role;
   interface.master_index = kernel_interface.master_index;
@@ -196,11 +272,11 @@ size_t InterfaceMonitor::count_needed_filters(const Interface& interface) {
   return interface.carries_captured_vlan ? 1 : 0;
 }
 
-void InterfaceMonitor::attach_filters(int interface_index, bool is_ethernet, Interface& interface) {
+void InterfaceMonitor::attach_filters(int interface_index, bool is_ethernet, FilterHook hook,
+                                      Interface& interface) {
   const auto attach_program = [&](const std::string& name, bool is_egress) {
     const FilterLocation location{interface_index, is_egress, kCaptureFilterHandle};
-    interface.filters.emplace_front(location, program_.find_program(name))
-        .attach_filter(uses_classic_tc_);
+    interface.filters.emplace_front(location, program_.find_program(name)).attach_filter(hook);
   };
   interface.filters.clear();
   try {
@@ -226,6 +302,11 @@ InterfaceMonitor::CachedRole InterfaceMonitor::look_up_role(int interface_index)
   const auto entry = interfaces_.find(interface_index);
   if (entry == interfaces_.end()) return {interface_index};
   return {interface_index, entry->second.role, entry->second.role_since_us};
+}
+
+InterfaceRole InterfaceMonitor::find_previous_role(int interface_index, int64_t time_us) const {
+  const Interface& interface = interfaces_.at(interface_index);
+  return time_us < interface.previous_since_us ? InterfaceRole{} : interface.previous_role;
 }
 
 bool InterfaceMonitor::carries_captured_vlan(int interface_index) const {

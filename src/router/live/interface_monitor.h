@@ -7,6 +7,7 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <unordered_map>
 #include <utility>
 #include <vector>
 
@@ -38,12 +39,15 @@ class InterfaceMonitor {
 
   // The role of an interface at `time_us`; kUnlisted if it is unknown.
   InterfaceRole find_role(int interface_index, int64_t time_us) {
-    CachedRole& cached = cached_roles_[static_cast<size_t>(interface_index) % cached_roles_.size()];
-    if (cached.interface_index != interface_index) [[unlikely]]
-      cached = look_up_role(interface_index);
+    const CachedRole& cached = find_cached_role(interface_index);
     if (time_us < cached.since_us) [[unlikely]]
-      return {};
+      return find_previous_role(interface_index, time_us);
     return cached.role;
+  }
+  // The same, but kUnlisted if the role has changed after `time_us`.
+  InterfaceRole find_unchanged_role(int interface_index, int64_t time_us) {
+    const CachedRole& cached = find_cached_role(interface_index);
+    return time_us < cached.since_us ? InterfaceRole{} : cached.role;
   }
 
   TunnelKind find_tunnel_kind(int interface_index) const {
@@ -74,7 +78,10 @@ class InterfaceMonitor {
     scan_us_ = 0;
     has_change_ = true;
   }
-  const InterfaceMap& get_map() const { return map_; }
+  // InterfaceRole::port indexes these names. An interface whose port they lack keeps its former one
+  // until update_port_names replaces them by those of the latest scan.
+  const std::vector<std::string>& get_port_names() const { return port_names_; }
+  void update_port_names();
   // The host's addresses if it has a tunnel interface or SRv6, otherwise none.
   const std::vector<std::string>& get_tunnel_endpoints() const { return tunnel_endpoints_; }
 
@@ -83,6 +90,11 @@ class InterfaceMonitor {
     std::string name;
     InterfaceRole role;
     int64_t role_since_us = 0;
+    // For the packets that were queued when a new map changed the role. Otherwise kUnlisted.
+    InterfaceRole previous_role;
+    int64_t previous_since_us = 0;
+    std::string port_name;
+    bool was_ignored = false;  // By an earlier map, and so its lack of filters has lost nothing.
     std::optional<int64_t> removed_us;  // The entry stays for the packets that are still queued.
     bool carries_captured_vlan = false;
     int master_index = 0;
@@ -110,13 +122,28 @@ class InterfaceMonitor {
   Notifications read_notifications();
   bool scan_interfaces(int64_t now_us);
   CachedRole look_up_role(int interface_index) const;
-  void update_role(const KernelInterface& kernel_interface, int64_t now_us, Interface& interface);
+  const CachedRole& find_cached_role(int interface_index) {
+    CachedRole& cached = cached_roles_[static_cast<size_t>(interface_index) % cached_roles_.size()];
+    if (cached.interface_index != interface_index) [[unlikely]]
+      cached = look_up_role(interface_index);
+    return cached;
+  }
+  InterfaceRole find_previous_role(int interface_index, int64_t time_us) const;
+  void update_roles(const KernelInterfaces& kernel_interfaces, int64_t now_us);
+  void update_role(const InterfaceMap& map, const KernelInterface& kernel_interface, int64_t now_us,
+                   Interface& interface);
+  // Returns the indexes of the interfaces that lacked their filters.
+  std::vector<int> update_filters(const KernelInterfaces& kernel_interfaces, int64_t deadline_us);
   void update_tunnel_kinds(const KernelInterfaces& kernel_interfaces);
   void schedule_checks();
   static size_t count_needed_filters(const Interface& interface);
-  void attach_filters(int interface_index, bool is_ethernet, Interface& interface);
+  void attach_filters(int interface_index, bool is_ethernet, FilterHook hook, Interface& interface);
 
   InterfaceMap map_;
+  std::vector<std::string> port_names_;
+  std::unordered_map<std::string, PortIndex> port_indexes_;  // The inverse of port_names_.
+  std::vector<std::string> scanned_port_names_;
+  std::vector<std::string> alias_errors_;  // Each is logged once while it lasts.
   const CaptureProgram& program_;
   const bool uses_classic_tc_;
   FileDescriptor notification_socket_;

@@ -13,6 +13,7 @@ struct KernelInterface {
   std::string name;
   std::string kind;  // The type in `ip link add`; empty for a network card.
   std::string link_address;
+  std::string alias;
   int vlan_parent_index = 0;  // 0 unless it is a VLAN interface whose parent is in this namespace.
   uint16_t vlan_id = 0;
   int macvlan_parent_index = 0;  // The same for a macvlan or macvtap interface.
@@ -24,6 +25,7 @@ struct KernelInterface {
   bool is_ethernet = false;
   bool is_loopback = false;
   bool is_bond_member = false;
+  bool is_bridge_port = false;
   bool is_up = false;
   uint64_t received_count = 0;  // The driver's counts of frames.
   uint64_t transmitted_count = 0;

@@ -78,7 +78,12 @@ class LiveSource : public PacketSource {
 
   double take_peak_queue_share() override { return std::exchange(peak_ring_share_, 0); }
 
-  std::vector<std::string> get_port_names() const override { return monitor_.get_map().port_names; }
+  std::vector<std::string> get_port_names() const override { return monitor_.get_port_names(); }
+
+  void update_port_names() override {
+    monitor_.update_port_names();
+    compact_reader_.clear_contexts();
+  }
 
   bool has_port_counters() const override { return true; }
 
@@ -211,7 +216,7 @@ class LiveSource : public PacketSource {
     boot_us_ = clock_.get_origin_us();
     if (const auto map = take_interface_update_ ? take_interface_update_() : std::nullopt) {
       monitor_.set_map(*map);
-      if (ports_) ports_->set_interface_map(*map);
+      bypass_detector_.set_port_map(*map);
     }
     const bool had_all_filters = monitor_.maintain_filters(checked_us_);
     compact_reader_.clear_contexts();

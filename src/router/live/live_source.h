@@ -22,7 +22,7 @@ struct LiveCaptureOptions {
   // Attaches through the clsact qdisc even if the kernel has tcx. Off, because tcx is faster
   // (journal/live-capture.md). Turn it on to see the filters in `tc filter show`.
   bool uses_classic_tc = false;
-  // Optional. Polled between reads. Returns a new map with the same port names, if there is one.
+  // Optional. Polled between reads. Returns a new map, if there is one.
   std::function<std::optional<InterfaceMap>()> take_interface_update;
   Timing timing;  // Decides which packets a link's ends compare, and which ones have left late.
   CaptureClock clock;

@@ -1,6 +1,7 @@
 #include "router/live/port_histories.h"
 
 #include <algorithm>
+#include <map>
 #include <optional>
 #include <utility>
 
@@ -21,35 +22,56 @@ PortHistories::PortHistories(const PortProgram& program, const Timing& timing, C
       clock_(std::move(clock)),
       counter_map_(program.get_descriptor("counters"), true),
       history_map_(program.get_descriptor("histories"), false),
-      name_map_(program.get_descriptor("port_names"), false) {}
+      name_map_(program.get_descriptor("port_names"), false) {
+  // Format version 1 has no names. Neither has a port whose creation a crash has interrupted.
+  for (const uint64_t port_id : counter_map_.list_keys()) {
+    if (history_map_.find_value(port_id))
+      ports_.push_back({port_id, name_map_.find_value(port_id).value_or(PortName{})});
+    else
+      counter_map_.erase_key(port_id);
+  }
+}
 
-void PortHistories::update_ports(const std::vector<std::string>& names, Epoch first_unsaved_epoch,
-                                 int64_t now_us) {
+std::set<uint64_t> PortHistories::add_ports(const std::vector<std::string>& names,
+                                            int64_t created_us) {
+  std::map<uint64_t, PortName> other_ports;
+  for (const Port& port : std::exchange(ports_, {})) other_ports.emplace(port.id, port.name);
+  std::set<uint64_t> added_ids;
   for (size_t index = 1; index < names.size(); ++index) {
     Port& port = ports_.emplace_back(Port{compute_port_id(names[index])});
     names[index].copy(port.name.text, sizeof(port.name.text) - 1);
-    const int64_t removed_us = name_map_.find_value(port.id).value_or(PortName{}).removed_us;
-    if (!history_map_.find_value(port.id)) {
+    const auto known = other_ports.extract(port.id);
+    if (known && known.mapped().removed_us == 0 && known.mapped().text[0] != 0) continue;
+    if (!known) {
       counter_map_.write_value(port.id, {});
-      history_map_.write_value(port.id, {now_us});
-    } else if (removed_us != 0) {
-      add_gap(port.id, removed_us, now_us);
+      history_map_.write_value(port.id, {created_us});
+      added_ids.insert(port.id);
+    } else if (const int64_t removed_us = known.mapped().removed_us;
+               removed_us != 0 && removed_us < created_us) {
+      add_gap(port.id, removed_us, created_us);
     }
     name_map_.write_value(port.id, port.name);
   }
-  const std::set<uint64_t> current_ids = list_port_ids();
-  for (const uint64_t port_id : counter_map_.list_keys()) {
-    if (current_ids.contains(port_id)) continue;
-    std::optional<PortName> name = name_map_.find_value(port_id);  // Format version 1 has none.
-    if (name && name->removed_us == 0) name->removed_us = now_us;
-    if (name && timing_.get_epoch(name->removed_us) >= first_unsaved_epoch) {
-      name_map_.write_value(port_id, *name);
-      ports_.push_back({port_id, *name});
+  for (const auto& [port_id, name] : other_ports) ports_.push_back({port_id, name});
+  return added_ids;
+}
+
+void PortHistories::remove_other_ports(const std::vector<std::string>& names,
+                                       Epoch first_unsaved_epoch, int64_t removed_us) {
+  for (auto port = ports_.begin() + std::ssize(names) - 1; port != ports_.end();) {
+    const bool has_name = port->name.text[0] != 0;
+    if (has_name && port->name.removed_us == 0) {
+      port->name.removed_us = removed_us;
+      name_map_.write_value(port->id, port->name);
+    }
+    if (has_name && port->name.removed_us > timing_.get_start_us(first_unsaved_epoch)) {
+      ++port;
       continue;
     }
-    name_map_.erase_key(port_id);
-    history_map_.erase_key(port_id);
-    counter_map_.erase_key(port_id);
+    name_map_.erase_key(port->id);
+    history_map_.erase_key(port->id);
+    counter_map_.erase_key(port->id);
+    port = ports_.erase(port);
   }
 }
 
@@ -70,6 +92,10 @@ void PortHistories::add_gap(uint64_t port_id, int64_t begin_us, int64_t end_us) 
     gap = {epoch, std::min(gap.begin_us, begin_us), std::max(gap.end_us, end_us)};
   }
   history_map_.write_value(port_id, *history);
+}
+
+void PortHistories::add_gap_since_creation(uint64_t port_id) {
+  add_gap(port_id, history_map_.find_value(port_id).value().created_us, clock_.read_time_us() + 1);
 }
 
 void PortHistories::discard_counts(const std::set<uint64_t>& port_ids, Epoch first_epoch) {
@@ -123,7 +149,7 @@ std::vector<PortReading> PortHistories::read_epoch(Epoch epoch) const {
   for (const Port& port : ports_) {
     const int64_t end_us =
         port.name.removed_us == 0 ? limit_us : std::min<int64_t>(port.name.removed_us, limit_us);
-    if (end_us < start_us) continue;
+    if (port.name.removed_us != 0 && port.name.removed_us <= start_us) continue;
     const History history = history_map_.find_value(port.id).value();
     PortReading reading{.name = port.name.text,
                         .begin_us = std::clamp(history.created_us, start_us, end_us),

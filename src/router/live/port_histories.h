@@ -42,13 +42,16 @@ class PortHistories {
   // `program` must outlive this object.
   PortHistories(const PortProgram& program, const Timing& timing, CaptureClock clock);
 
-  // Call it once. `names` is InterfaceMap::port_names. Other ports end at `now_us`, and stay until
-  // a call finds their last epoch saved.
-  void update_ports(const std::vector<std::string>& names, Epoch first_unsaved_epoch,
-                    int64_t now_us);
+  // In both, `names` is InterfaceMap::port_names. Returns the ids of the new ports, which are
+  // counted from `created_us` on.
+  std::set<uint64_t> add_ports(const std::vector<std::string>& names, int64_t created_us);
+  // Other ports end at `removed_us`, and stay until a call finds their last epoch saved.
+  void remove_other_ports(const std::vector<std::string>& names, Epoch first_unsaved_epoch,
+                          int64_t removed_us);
   std::set<uint64_t> list_port_ids() const;
 
   void add_gap(uint64_t port_id, int64_t begin_us, int64_t end_us);
+  void add_gap_since_creation(uint64_t port_id);
   // Makes the time from the start of `first_epoch` until now a gap without counts.
   void discard_counts(const std::set<uint64_t>& port_ids, Epoch first_epoch);
   // Deletes what is dated after the epoch of `now_us`. It can lose concurrent counts.
@@ -72,7 +75,7 @@ class PortHistories {
   BpfMap<uint64_t, PortEpochCounters> counter_map_;
   BpfMap<uint64_t, History> history_map_;
   BpfMap<uint64_t, PortName> name_map_;
-  std::vector<Port> ports_;
+  std::vector<Port> ports_;  // Those of the latest `names` come first, in that order.
 };
 
 }  // namespace flowstitch::router

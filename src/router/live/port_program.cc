@@ -93,9 +93,16 @@ bool UntypedBpfMap::read_element(const void* key, void* values) const {
   return false;
 }
 
+// The kernel takes a new element from a small reserve, without waiting for memory. A worker refills
+// that reserve, so many insertions in a row can fail on a host with plenty of memory.
 void UntypedBpfMap::write_element(const void* key, const void* values) const {
-  if (bpf_map_update_elem(descriptor_, key, values, BPF_ANY) != 0)
-    throw Error("cannot write a port counter map: {}", strerror(errno));
+  constexpr int64_t kRefillTimeoutUs = 10 * kSecondUs;
+  const int64_t deadline_us = read_clock_us(CLOCK_MONOTONIC) + kRefillTimeoutUs;
+  while (const int result = bpf_map_update_elem(descriptor_, key, values, BPF_ANY)) {
+    if (result != -ENOMEM || read_clock_us(CLOCK_MONOTONIC) > deadline_us)
+      throw Error("cannot write a port counter map: {}", strerror(-result));
+    std::this_thread::sleep_for(std::chrono::microseconds(200));
+  }
 }
 
 void UntypedBpfMap::erase_element(const void* key) const { bpf_map_delete_elem(descriptor_, key); }
@@ -173,7 +180,8 @@ void PortProgram::upgrade_objects(PortCounterState& old_state, ValueSizes sizes)
     if (!FilterAttachment(location, old_program.get(), link_path).is_attached()) continue;
     const FileDescriptor link(bpf_obj_get(link_path.c_str()));
     if (link.get() < 0) {
-      FilterAttachment(location, get_descriptor(name), link_path).attach_filter(true);
+      FilterAttachment(location, get_descriptor(name), link_path)
+          .attach_filter(FilterHook::kOnlyClassic);
     } else if (bpf_link_update(link.get(), get_descriptor(name), nullptr) != 0) {
       throw Error("cannot replace the filter {}: {}", link_path, strerror(errno));
     }

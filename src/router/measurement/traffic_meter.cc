@@ -35,6 +35,10 @@ void TrafficMeter::start_epoch(int64_t start_us, const std::string& path) {
   }
   for (size_t index = 0; index < ports_.size(); ++index)
     closed_port_counts_[index] = sum_port(index);
+  if (options_.port_names != next_port_names_) {
+    options_.port_names = next_port_names_;
+    closed_port_counts_.assign(next_port_names_.size(), {});
+  }
   const bool is_consecutive = start_us == start_us_ + options_.timing.epoch_us;
   previous_tail_byte_count_ = is_consecutive ? tail_byte_count_ : std::nullopt;
   start_us_ = start_us;

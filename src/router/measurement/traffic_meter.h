@@ -5,6 +5,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "common/base/time.h"
@@ -38,6 +39,8 @@ class TrafficMeter {
 
   // `path` is as for TableMemory.
   void start_epoch(int64_t start_us, const std::string& path = {});
+  // Applies from the next start_epoch call on.
+  void set_next_port_names(std::vector<std::string> names) { next_port_names_ = std::move(names); }
   // Continues the file of an earlier process that had the same options, without the contexts from
   // `context_count` on. Throws Error if the file is missing or invalid.
   void resume_epoch(int64_t start_us, const std::string& path, size_t context_count);
@@ -63,7 +66,8 @@ class TrafficMeter {
   // the preceding epoch.
   std::optional<uint64_t> get_head_byte_count() const { return head_byte_count_; }
 
-  // Both are over all epochs of this meter. The second returns the ingress and the egress.
+  // Both are over all epochs of this meter. The second returns the ingress and the egress, and
+  // starts again when the ports change.
   TrafficCount sum_context(size_t index) const;
   std::array<TrafficCount, 2> sum_port(size_t index) const;
 
@@ -111,6 +115,7 @@ class TrafficMeter {
   }
 
   MeasurementOptions options_;
+  std::vector<std::string> next_port_names_ = options_.port_names;
   AuditBuffer audit_;
   size_t max_context_count_;
   TableMemory memory_;

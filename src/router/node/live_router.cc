@@ -31,26 +31,11 @@ FileDescriptor lock_router_name(const std::string& name) {
   throw Error("another process of router \"{}\" is running in this network namespace", name);
 }
 
-// Returns nullptr if no port has a name or unsaved counts.
-std::shared_ptr<PortCounters> open_port_counters(std::string name, const LiveRouterOptions& options,
-                                                 const InterfaceMap& map,
-                                                 const Deployment& deployment, RouterId router,
-                                                 const CaptureClock& clock) {
+std::string get_pin_path(const std::string& pin_directory, std::string router_name) {
   // A bpf file system allows no dot in a name.
   std::ranges::replace_if(
-      name, [](char letter) { return letter == '.' || letter == '/'; }, ':');
-  const std::string directory =
-      fmt::format("{}/{}{}", options.pin_directory, kPinDirectoryPrefix, name);
-  const uint64_t router_key = deployment.shard_seed + router;
-  adopt_renamed_port_counters(directory, router_key);
-  std::error_code error;
-  if (map.port_names.size() > 1 || std::filesystem::exists(directory, error)) {
-    auto ports = std::make_shared<PortCounters>(PortCounterOptions{
-        directory, map, deployment.timing, options.uses_classic_tc, router_key, clock});
-    if (ports->has_ports()) return ports;
-  }
-  remove_port_counters(directory);
-  return nullptr;
+      router_name, [](char letter) { return letter == '.' || letter == '/'; }, ':');
+  return fmt::format("{}/{}{}", pin_directory, kPinDirectoryPrefix, router_name);
 }
 
 }  // namespace
@@ -73,11 +58,11 @@ void run_live_router(const RouterNodeOptions& options, const LiveRouterOptions& 
         live_options.capture_buffer_kib, nullptr, live_options.uses_classic_tc};
     capture_options.timing = deployment.timing;
     capture_options.clock = {std::bind_front(&AdmittedClock::get_origin_us, &clock)};
-    capture_options.ports =
-        open_port_counters(options.name, live_options, capture_options.interfaces, deployment,
-                           router, capture_options.clock);
-    const auto updates = std::make_shared<InterfaceUpdates>(live_options.interfaces_path, router,
-                                                            capture_options.interfaces.port_names);
+    capture_options.ports = std::make_shared<PortCounters>(PortCounterOptions{
+        get_pin_path(live_options.pin_directory, options.name), capture_options.interfaces,
+        deployment.timing, live_options.uses_classic_tc, deployment.shard_seed + router,
+        capture_options.clock});
+    const auto updates = std::make_shared<InterfaceUpdates>(live_options.interfaces_path, router);
     capture_options.take_interface_update =
         std::bind_front(&InterfaceUpdates::take_update, updates);
     return Capture{open_live_source(capture_options), kLiveTickUs,

@@ -250,6 +250,8 @@ void Recorder::select_hash_keys() {
 
 RecordStore Recorder::open_new_epoch() {
   files_ = EpochFiles::create_in(recovery_directory_);
+  source_.update_port_names();
+  sampler_.get_meter().set_next_port_names(source_.get_port_names());
   sampler_.get_meter().start_epoch(timing_.get_start_us(epoch_), files_.get_meter_path());
   manifest_.set_record_budget(next_record_budget_);
   return sampler_.start_epoch(timing_.get_start_us(epoch_),

@@ -64,6 +64,7 @@ void TopReporter::collect_metrics(Metrics& metrics) const {
 
 void TopReporter::add_report(TopWindow window, const WindowCounts& counts, bool has_drops) {
   pb::TopReport report = build_top_report(counts, port_names_, random_);
+  port_names_ = source_.get_port_names();
   report.set_has_drops(has_drops);
   pb::TopReportHeader header;
   header.set_window(window);

@@ -37,7 +37,7 @@ class TopReporter final : public StateMachine {
 
   Transport& transport_;
   const PacketSource& source_;
-  const std::vector<std::string> port_names_;
+  std::vector<std::string> port_names_;  // As at the start of the open window.
   std::mt19937_64 random_;
   TopCounter counter_;
   std::deque<std::pair<TopWindow, Message>> reports_;  // The newest first.

@@ -214,7 +214,13 @@ class LiveSource : public testing::TestWithParam<bool> {
       ports_ = std::make_shared<PortCounters>(
           PortCounterOptions{kPinDirectory, map, timing_, uses_classic_tc_});
     }
-    source_ = open_live_source({map, buffer_kib, ports_, uses_classic_tc_, {}, capture_timing_});
+    open_source_with_map(map, buffer_kib);
+  }
+
+  void open_source_with_map(const InterfaceMap& map, std::optional<uint32_t> buffer_kib = {}) {
+    const auto take_update = [this] { return std::exchange(next_map_, std::nullopt); };
+    source_ =
+        open_live_source({map, buffer_kib, ports_, uses_classic_tc_, take_update, capture_timing_});
   }
 
   void close_source() {
@@ -337,6 +343,7 @@ class LiveSource : public testing::TestWithParam<bool> {
   // No packet is near the end of an epoch, and each that waits for a read leaves in a later one.
   Timing capture_timing_{.epoch_us = kMillisecondUs, .clock_error_us = 0, .path_delay_us = 0};
   bool uses_classic_tc_ = false;
+  std::optional<InterfaceMap> next_map_;  // The source takes it at its next read.
   std::optional<TapInterface> input_;
   std::shared_ptr<PortCounters> ports_;
   std::unique_ptr<PacketSource> source_;

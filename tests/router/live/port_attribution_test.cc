@@ -335,7 +335,7 @@ TEST_P(PortAttribution, AnInterfaceThatIsRenamedBetweenTwoChecksIsAGapForItsForm
   const int64_t initial_gap_us = read_ports().at("former").gap_us;
   run_ip("link set out0 down\nlink set out0 name out1 up");
   const int64_t listed_us = read_clock_us();
-  ports_->start_check(list_kernel_interfaces(), listed_us, true);
+  ports_->check_counters(list_kernel_interfaces(), listed_us, true);
   EXPECT_GT(read_ports().at("former").gap_us, initial_gap_us);
 }
 

@@ -120,8 +120,7 @@ TEST_P(LivePorts, FramesThatAShapersTimerSendsAreCountedOrAGap) {
   const auto check_and_measure_gap_us = [&] {
     std::this_thread::sleep_for(std::chrono::microseconds(2 * kMaxSoftwareCounterDelayUs));
     const int64_t listed_us = read_clock_us();
-    ports_->start_check(list_kernel_interfaces(), listed_us, false);
-    ports_->finish_check();
+    ports_->check_counters(list_kernel_interfaces(), listed_us, false);
     int64_t gap_us = 0;
     for (Epoch epoch = first_epoch; epoch <= timing_.get_epoch(read_clock_us()); ++epoch) {
       const PortReading reading = ports_->read_epoch(epoch).at(1);

@@ -110,6 +110,26 @@ TEST_F(RouterTest, KeepsThePortCountersOfACrashedProcessUnderTheirNames) {
   EXPECT_EQ(ports["west"], (Numbers{1'000'000, 1'200'000, 300}));
 }
 
+TEST_F(RouterTest, CountsEachEpochUnderThePortsOfItsStartAlsoAfterACrash) {
+  send_versions(0, {{1, kLowerHalf}});
+  source_.port_names = {"", "north", "west"};
+  add_packets({100}, 5);
+  add_packets({4100}, 7);
+  for (Packet& packet : source_.traffic.packets)
+    packet.input_port = packet.time_us < kTiming.epoch_us ? 1 : 2;
+  run_tick(4200);
+  start_router(8500, {});
+  run_tick(8600);
+  ASSERT_EQ(epochs_.size(), 2);
+  std::map<std::string, uint64_t> counts;
+  for (size_t index = 0; index < epochs_.size(); ++index) {
+    const pb::Measurement measurement = get_manifest(index).measurement();
+    for (const pb::PortMeasurement& port : measurement.ports())
+      counts[fmt::format("{} {}", index, port.name())] = port.ingress_packet_count();
+  }
+  EXPECT_EQ(counts, (decltype(counts){{"0 east", 5}, {"1 north", 0}, {"1 west", 7}}));
+}
+
 TEST_F(RouterTest, AThreadContinuesTheEncodingOfCrashedProcesses) {
   record_budget_ = 2 * kMaxBatchRecordCount + 1000;  // Two ranges of slots, with two shards each.
   uses_encoder_thread_ = true;
