@@ -13,6 +13,8 @@
 
 namespace flowstitch::collector {
 
+class RouteService;
+
 // What a collector offers to route handlers. It outlives them, and all members are thread-safe.
 struct ApiContext {
   const Deployment& deployment;
@@ -27,6 +29,7 @@ struct ApiContext {
   // within a short timeout, or else an empty string.
   std::function<std::string(const ApiRequest& request)> fetch_from_peer_replica =
       [](const ApiRequest&) { return std::string(); };
+  RouteService* routes = nullptr;  // Null stands for a cluster without route tables.
 
   uint16_t get_local_shard() const { return collector_index / kReplicaCount; }
 

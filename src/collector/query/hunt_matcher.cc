@@ -52,6 +52,11 @@ AddressTest parse_hunt_list(const pb::Hunt& hunt) {
   return {PrefixSet(unpack_ranges(hunt.list())), side != "dst_addr", side != "src_addr"};
 }
 
+Hunt make_invalid_hunt(const InputError& error) {
+  return {.query = {.source = {.filter = make_disjunction({})}, .order = RowOrder()},
+          .error = error.what()};
+}
+
 }  // namespace
 
 bool Hunt::reaches_thresholds(const ResultRow& result) const {
@@ -71,14 +76,20 @@ std::optional<NumericAddress> Hunt::find_listed_address(const FlowRow& row) cons
   return lowest;
 }
 
-uint64_t Hunt::hash_group(const FlowRow& row, uint64_t seed) const {
+uint64_t Hunt::hash_flow_group(const FlowRow& row, uint64_t seed) const {
+  ResultRow group{row};
+  if (routes) query.source.routes.add_values(query.fields, group);
+  return hash_group(group, seed);
+}
+
+uint64_t Hunt::hash_group(const ResultRow& group, uint64_t seed) const {
   for (const KeyField& key : query.grouping.keys) {
     if (is_address_field(key.field)) {
-      NumericAddress address = get_row_address(row, key.field);
+      NumericAddress address = get_row_address(group.row, key.field);
       clear_host_bits(key.prefix_lengths, {&address, 1});
       seed = hash_address(seed, address);
     } else {
-      seed = mix_hash(seed, get_field_value(key.field, row, {}));
+      seed = mix_hash(seed, get_field_value(key.field, group.row, group.derived));
     }
   }
   return seed;
@@ -89,12 +100,25 @@ Hunt parse_hunt(const pb::Hunt& message, const EpochRange& range, const Deployme
   try {
     Hunt hunt{parse_query(make_query_request(message, range), RowKind::kFlows, deployment, now_us)};
     std::erase(hunt.query.fields, Field::kIngressRouters);  // They would need the epoch's report.
+    for (const Field field : list_tested_fields(hunt.query.source.filter)) {
+      std::vector<Field>& fields = hunt.query.fields;
+      if (is_route_field(field) && !hunt.query.has_groups() &&
+          std::ranges::count(fields, field) == 0)
+        fields.push_back(field);
+    }
     if (message.has_list()) hunt.list = parse_hunt_list(message);
     hunt.min_totals = {message.min_flows(), message.min_packets(), message.min_bytes()};
     return hunt;
   } catch (const InputError& error) {
-    return {.query = {.source = {.filter = make_disjunction({})}, .order = RowOrder()},
-            .error = error.what()};
+    return make_invalid_hunt(error);
+  }
+}
+
+void attach_hunt_routes(const ApiContext& context, ApiRequest& request, Hunt& hunt) {
+  try {
+    hunt.routes = attach_routes(context, request, hunt.query);
+  } catch (const InputError& error) {
+    hunt = make_invalid_hunt(error);
   }
 }
 
@@ -115,14 +139,14 @@ void HuntMatcher::add_rows(std::span<const FlowRow> rows, size_t thread_index) {
     std::ranges::copy_if(rows, std::back_inserter(candidates), [&](const FlowRow& row) {
       return (!hunt_.list || hunt_.find_listed_address(row)) &&
              (partition_count <= 1 ||
-              hunt_.hash_group(row, request_.hash_seed()) % partition_count ==
+              hunt_.hash_flow_group(row, request_.hash_seed()) % partition_count ==
                   request_.partition());
     });
     rows = candidates;
   }
   if (rows.empty()) return;
   RowList list(rows);
-  FieldReader reader(list, nullptr, nullptr);
+  FieldReader reader(list, nullptr, &hunt_.query.source.routes);
   filter_chunk(reader, hunt_.query.source.filter,
                [&](RowSelection selection) { add_matches(reader, selection, thread_index); });
 }
@@ -137,7 +161,7 @@ void HuntMatcher::add_matches(FieldReader& reader, RowSelection selection, size_
   for (const FlowRow& row : reader.get_chunk().read_rows(selection, {})) {
     totals += {1, row.counters.packets, row.counters.bytes};
     if (needs_addresses) {
-      addresses.emplace_back(hunt_.hash_group(row, request_.hash_seed()),
+      addresses.emplace_back(hunt_.hash_flow_group(row, request_.hash_seed()),
                              hunt_.find_listed_address(row).value());
     } else if (!has_groups && hunt_.reaches_thresholds({row})) {
       ++hit_count;
@@ -225,7 +249,7 @@ void HuntMatcher::add_to_result(HuntResult& result) {
     ++result.hit_count;
     if (result.hits.get_order().get_rank(group) < result.hits.get_min_rank()) return;
     result.hits.add_row(group);
-    const auto entry = listed_addresses_.find(hunt_.hash_group(group.row, request_.hash_seed()));
+    const auto entry = listed_addresses_.find(hunt_.hash_group(group, request_.hash_seed()));
     if (entry != listed_addresses_.end()) result.listed_addresses.insert(*entry);
   };
   for (size_t stripe = 0; stripe < GroupTable::kStripeCount; ++stripe) {

@@ -10,6 +10,7 @@
 #include "collector/query/groups/group_frames.h"
 #include "collector/query/groups/group_writer.h"
 #include "collector/query/request/query.h"
+#include "collector/query/route_attachment.h"
 #include "common/config/deployment.h"
 #include "common/hunt/hunt.pb.h"
 
@@ -21,16 +22,21 @@ struct Hunt {
   std::optional<AddressTest> list;
   GroupTotals min_totals{};
   std::string error;  // If not empty, the hunt is invalid and matches nothing.
+  std::optional<RouteStatement> routes;
 
   bool reaches_thresholds(const ResultRow& result) const;
   // The lower one of the row's addresses that the list has.
   std::optional<NumericAddress> find_listed_address(const FlowRow& row) const;
-  // Equal for a group and each of its flows.
-  uint64_t hash_group(const FlowRow& row, uint64_t seed) const;
+  // The two are equal for a group and each of its flows.
+  uint64_t hash_group(const ResultRow& group, uint64_t seed) const;
+  uint64_t hash_flow_group(const FlowRow& row, uint64_t seed) const;
 };
 
 Hunt parse_hunt(const pb::Hunt& message, const EpochRange& range, const Deployment& deployment,
                 int64_t now_us);
+
+// Calls attach_routes. If the cluster has no table, the hunt becomes invalid.
+void attach_hunt_routes(const ApiContext& context, ApiRequest& request, Hunt& hunt);
 
 // The hits of a hunt, from one scan or from one for each partition of its groups.
 struct HuntResult {

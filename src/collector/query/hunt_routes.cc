@@ -42,17 +42,22 @@ class HuntScan {
     const EpochRange range = parse_epoch_range(request, timing, now_us, timing.epoch_us);
     if (range.get_epoch_count() == 0) throw InputError("the period contains no ended epoch");
     std::vector<Condition> alternatives;
+    RouteLookup routes;
     for (const pb::Hunt& hunt : message_.hunts()) {
       hunts_.push_back(parse_hunt(hunt, range, context.deployment, now_us));
+      attach_hunt_routes(context, request, hunts_.back());
+      if (hunts_.back().routes) routes = hunts_.back().query.source.routes;
       if (!hunts_.back().list) alternatives.push_back(hunts_.back().query.source.filter);
     }
     AddressTest lists = unite_lists(hunts_);
     if (!lists.prefixes.get_ranges().empty()) {
       if (!alternatives.empty()) listed_prefixes_ = lists.prefixes;
-      alternatives.push_back({std::move(lists)});
+      alternatives.emplace_back().test = std::move(lists);
     }
     if (!remote_shards.empty()) request.body = message_.SerializeAsString();
-    Query query{.source = {.range = range, .filter = make_disjunction(std::move(alternatives))}};
+    Query query{.source = {.range = range,
+                           .filter = make_disjunction(std::move(alternatives)),
+                           .routes = routes}};
     scanner_.emplace(context, merge_service, limits, std::move(request), std::move(query),
                      std::move(remote_shards));
     create_matchers();
@@ -71,6 +76,9 @@ class HuntScan {
   // The matchers must not be used afterwards.
   std::vector<Hunt> take_hunts() { return std::move(hunts_); }
   const std::vector<Hunt>& get_hunts() const { return hunts_; }
+  std::optional<std::string> get_route_revision() const {
+    return scanner_->get_shard_request().get_text(kRouteRevisionParameter);
+  }
   const EpochRange& get_range() const { return scanner_->get_query().source.range; }
 
  private:
@@ -166,16 +174,19 @@ nlohmann::ordered_json describe_hunt_result(const Hunt& hunt, HuntResult& result
   for (size_t index = 0; hunt.list && index < hits.size(); ++index) {
     const NumericAddress address =
         hunt.query.has_groups()
-            ? result.listed_addresses.at(hunt.hash_group(hits[index].row, hash_seed))
+            ? result.listed_addresses.at(hunt.hash_group(hits[index], hash_seed))
             : hunt.find_listed_address(hits[index].row).value();
     rows[index]["listed_addr"] = format_address_range({address, address});
   }
-  return {{"flows", result.totals.flow_count},
-          {"packets", result.totals.packets},
-          {"bytes", result.totals.bytes},
-          {"hit_count", result.hit_count},
-          {"has_omitted_groups", result.has_omitted_groups},
-          {"hits", std::move(rows)}};
+  nlohmann::ordered_json answer = {{"flows", result.totals.flow_count},
+                                   {"packets", result.totals.packets},
+                                   {"bytes", result.totals.bytes},
+                                   {"hit_count", result.hit_count},
+                                   {"has_omitted_groups", result.has_omitted_groups},
+                                   {"hits", std::move(rows)}};
+  if (hunt.routes)
+    answer["route_tables"] = nlohmann::ordered_json::parse(hunt.routes->format_json_object());
+  return answer;
 }
 
 struct HuntEndpoint {
@@ -234,6 +245,8 @@ struct HuntEndpoint {
     message.clear_partition_count();
     std::unique_ptr<HuntScan> scan = scan_all_shards(request, message);
     set_epoch_range(request, scan->get_range());
+    if (const auto revision = scan->get_route_revision())
+      request.parameters.emplace(kRouteRevisionParameter, *revision);
     std::deque<HuntResult> results;
     std::vector<int> overflowed_indexes;
     for (int index = 0; HuntMatcher & matcher : scan->get_matchers()) {
@@ -295,6 +308,7 @@ ApiRoutes make_hunt_routes(const ApiContext& context, MergeService& merge_servic
       .is_read_only = true};
   ApiRoute shard_route = route;
   shard_route.path += kShardPathSuffix;
+  shard_route.parameters.push_back(get_route_revision_parameter());
   shard_route.summary = "One shard's share of " + route.path + ", for other collectors";
   shard_route.handle = std::bind_front(&HuntEndpoint::handle_shard_hunts, endpoint);
   shard_route.response_description = "A binary row stream";

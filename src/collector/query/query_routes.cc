@@ -19,6 +19,7 @@
 #include "collector/query/request/query_parser.h"
 #include "collector/query/request/request_body.h"
 #include "collector/query/result_writer.h"
+#include "collector/query/route_attachment.h"
 #include "collector/query/row_search.h"
 #include "collector/query/shard_response.h"
 #include "common/base/memory_limit.h"
@@ -38,16 +39,19 @@ constexpr std::array kContentTypes = {"application/x-ndjson", "application/json"
 struct ComputedResult {
   OrderedResult ordered;
   std::optional<IngressCounts> ingress_counts;
+  std::optional<RouteStatement> routes;
 };
 
 bool is_streamed(const Query& query) {
   return !query.order && query.kind != ResultKind::kIngressShares;
 }
 
-ComputedResult compute_result(const ClusterScanner& scanner) {
-  if (is_streamed(scanner.get_query())) return {};
-  if (scanner.get_query().order) return {compute_ordered_result(scanner)};
-  return {.ingress_counts = count_ingress_flows(scanner)};
+ComputedResult compute_result(const ClusterScanner& scanner,
+                              const std::optional<RouteStatement>& routes) {
+  if (is_streamed(scanner.get_query())) return {.routes = routes};
+  if (scanner.get_query().order)
+    return {.ordered = compute_ordered_result(scanner), .routes = routes};
+  return {.ingress_counts = count_ingress_flows(scanner), .routes = routes};
 }
 
 void write_result(const ClusterScanner& scanner, const ComputedResult& result,
@@ -66,7 +70,7 @@ void write_result(const ClusterScanner& scanner, const ComputedResult& result,
 }
 
 std::map<std::string, std::string> make_result_headers(const PeriodCoverage& coverage,
-                                                       std::optional<uint64_t> row_count) {
+                                                       const ComputedResult& result) {
   std::map<std::string, std::string> headers = {
       {"Flowstitch-Min-Coverage", fmt::to_string(coverage.min_coverage)},
       {"Flowstitch-Expected-Coverage", fmt::to_string(coverage.expected_coverage)}};
@@ -79,16 +83,22 @@ std::map<std::string, std::string> make_result_headers(const PeriodCoverage& cov
     headers["Flowstitch-Flood-Share"] = fmt::to_string(
         std::ranges::min(coverage.floods, {}, &FloodTotal::retained_share).retained_share);
   }
-  add_header("Flowstitch-Row-Count", row_count);
+  add_header("Flowstitch-Row-Count", result.ordered.row_count);
+  if (result.routes) {
+    headers["Flowstitch-Epochs-Without-Routes"] =
+        fmt::to_string(result.routes->epochs_without_table);
+  }
   return headers;
 }
 
-std::string format_result_summary(const PeriodCoverage& coverage,
-                                  std::optional<uint64_t> row_count) {
+std::string format_result_summary(const PeriodCoverage& coverage, const ComputedResult& result) {
+  const std::optional<uint64_t> row_count = result.ordered.row_count;
+  const std::string routes =
+      result.routes ? R"(,"route_tables":)" + result.routes->format_json_object() : "";
   const std::string floods =
       coverage.floods.empty() ? ""
                               : R"(,"matching_floods":)" + describe_floods(coverage.floods).dump();
-  return fmt::format(R"({{"coverage":{}{}{}}})", coverage.json, floods,
+  return fmt::format(R"({{"coverage":{}{}{}{}}})", coverage.json, floods, routes,
                      row_count ? fmt::format(R"(,"row_count":{})", *row_count) : "");
 }
 
@@ -119,7 +129,7 @@ struct QueryEndpoint {
                          .find_ingress_routers =
                              std::bind_front(&IngressResolver::find_ingress_routers, &resolver)},
                         scanner->get_thread_count(), monitored_sink);
-    writer.write_start(format_result_summary(coverage, result->ordered.row_count));
+    writer.write_start(format_result_summary(coverage, *result));
     write_result(*scanner, *result, writer);
     if (is_streamed(scanner->get_query())) check_coverage_current(coverage, scanner->get_query());
     writer.write_end();
@@ -150,6 +160,7 @@ struct QueryEndpoint {
     if (!request.get_flag("misdated")) check_period_begun(query.source.range);
     if (request.get_flag(kSkipUnmergedParameter)) remove_unmerged_end(query.source.range);
     request.parameters.erase(kSkipUnmergedParameter);  // The other shards get the resulting range.
+    const std::optional<RouteStatement> routes = attach_routes(context, request, query);
     std::vector<uint16_t> remote_shards;
     for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
       if (shard != context.get_local_shard()) remote_shards.push_back(shard);
@@ -160,19 +171,20 @@ struct QueryEndpoint {
     const RowSource& source = scanner->get_query().source;
     PeriodCoverage coverage = coverage_provider.get_available_coverage(source.range);
     coverage.floods = select_matching_floods(std::move(coverage.floods), source.filter);
-    const auto result = std::make_shared<const ComputedResult>(compute_result(*scanner));
+    const auto result = std::make_shared<const ComputedResult>(compute_result(*scanner, routes));
     if (!is_streamed(scanner->get_query())) check_coverage_current(coverage, scanner->get_query());
     return {
         .content_type = kContentTypes[static_cast<size_t>(scanner->get_query().format)],
         .write_body = std::bind_front(&QueryEndpoint::write_body, *this, scanner, coverage, result),
-        .headers = make_result_headers(coverage, result->ordered.row_count)};
+        .headers = make_result_headers(coverage, *result)};
   }
 
-  ApiResponse handle_shard_query(const ApiRequest& request) const {
+  ApiResponse handle_shard_query(ApiRequest request) const {
     Query query = parse_query(request, kind, context.deployment, context.get_time_us());
     apply_address_partition(request, query);
     query.format = ResultFormat::kBinary;
     query.has_summary = query.has_row_count;
+    attach_routes(context, request, query);
     const auto scanner = std::make_shared<const ClusterScanner>(
         context, merge_service, shard_limits, request, std::move(query), std::vector<uint16_t>());
     return {.content_type = kContentTypes[static_cast<size_t>(ResultFormat::kBinary)],

@@ -16,9 +16,14 @@ constexpr int64_t kFlushIntervalUs = 100 * kMillisecondUs;
 
 ResultWriter::ResultWriter(const Query& query, RowFormatOptions format_options, size_t thread_count,
                            const ByteSink& sink)
-    : query_(query), sink_(sink) {
+    : query_(query),
+      sink_(sink),
+      needs_route_lookup_(!query.has_groups() &&
+                          std::ranges::any_of(query.fields, is_route_field)) {
   format_options.format = query.format;
   format_options.fields = query.fields;
+  if (const RouteHistory* history = query.source.routes.history.get())
+    format_options.find_route_text = std::bind_front(&RouteHistory::find_text, history);
   for (const KeyField& key : query.grouping.keys) {
     if (key.field == Field::kSrcAddr) format_options.source_lengths = key.prefix_lengths;
     if (key.field == Field::kDstAddr) format_options.destination_lengths = key.prefix_lengths;
@@ -29,11 +34,10 @@ ResultWriter::ResultWriter(const Query& query, RowFormatOptions format_options, 
 
 void ResultWriter::append_line(const FlowRow& row, DerivedValues derived,
                                ThreadState& thread) const {
-  if (const AsTable* table = query_.source.as_table.get(); table && !query_.has_groups()) {
-    derived.src_as =
-        table->find_as_number(make_numeric_address(row.key.src_addr, row.key.ip_version));
-    derived.dst_as =
-        table->find_as_number(make_numeric_address(row.key.dst_addr, row.key.ip_version));
+  if (needs_route_lookup_) {
+    ResultRow result{row};
+    query_.source.routes.add_values(query_.fields, result);
+    derived = result.derived;
   }
   const char* end = thread.formatter.write_row(row, derived, thread.line.data());
   thread.buffer.append(thread.line.data(), end - thread.line.data());

@@ -44,6 +44,7 @@ class ResultWriter {
 
   const Query& query_;
   const ByteSink& sink_;
+  const bool needs_route_lookup_;
   std::vector<ThreadState> threads_;
   std::mutex sink_mutex_;
   std::string unsent_start_;

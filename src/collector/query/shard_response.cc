@@ -5,6 +5,7 @@
 #include "collector/query/ingress_shares.h"
 #include "collector/query/request/request_body.h"
 #include "collector/query/result_writer.h"
+#include "collector/query/route_attachment.h"
 #include "collector/query/row_search.h"
 
 namespace flowstitch::collector {
@@ -81,6 +82,7 @@ std::vector<ApiParameter> get_shard_parameters() {
   return {{"hash_seed", "Seed of the group hash", "integer"},
           {"distinct_format", "Version of the frames for distinct values", "integer"},
           {"bounds", "Return the bounds of the buckets, and the groups if they are few", "boolean"},
+          get_route_revision_parameter(),
           {kPartitionParameter, "Return only the groups of one range of addresses"},
           {kSavedBucketsParameter, "Use the buckets of the saved bounds", "boolean"},
           {kBucketSetSizeParameter, "Size of the bucket set at the end of the body", "integer"}};

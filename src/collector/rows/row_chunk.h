@@ -59,8 +59,9 @@ constexpr Field get_address_field(Endpoint endpoint) {
 }
 
 constexpr Endpoint get_endpoint(Field field) {
-  return field == Field::kSrcAddr || field == Field::kSrcAs ? Endpoint::kSource
-                                                            : Endpoint::kDestination;
+  return field == Field::kSrcAddr || std::ranges::count(kSourceRouteFields, field) > 0
+             ? Endpoint::kSource
+             : Endpoint::kDestination;
 }
 
 }  // namespace flowstitch::collector

@@ -8,7 +8,7 @@
 #include <string_view>
 #include <vector>
 
-#include "common/batch/address_range.h"
+#include "common/address_list/address_map.h"
 
 namespace flowstitch {
 
@@ -31,33 +31,20 @@ class AsTable {
   static AsTable read_table(const std::string& path);
 
   // Returns 0 for an address that no entry covers.
-  uint32_t find_as_number(const NumericAddress& address) const;
+  uint32_t find_as_number(const NumericAddress& address) const { return map_.find_value(address); }
   // The same for several addresses, whose cache misses overlap.
-  void find_as_numbers(std::span<const NumericAddress> addresses, uint64_t* as_numbers) const;
+  void find_as_numbers(std::span<const NumericAddress> addresses, uint64_t* as_numbers) const {
+    map_.find_values(addresses, as_numbers);
+  }
 
   // A compact form for requests.
   std::string encode_table() const;
 
  private:
-  // `as_number` holds until the next boundary.
-  struct Boundary {
-    NumericAddress first;
-    uint32_t as_number = 0;
-  };
-
   AsTable() = default;
   static AsTable decode_table(std::string_view bytes);
-  void add_boundary(const NumericAddress& first, uint32_t as_number);
-  void build_slots();
-  // Does not decrease with the address.
-  size_t get_slot(const NumericAddress& address) const {
-    return (uint64_t{address.ip_version == 6} << 63 | address.high >> 1) >> slot_shift_;
-  }
 
-  std::vector<Boundary> boundaries_;  // Ascending.
-  // By slot, the number of boundaries in the slots before it. Most slots have at most one.
-  std::vector<uint32_t> slot_begins_;
-  int slot_shift_ = 0;
+  AddressMap map_;
 };
 
 // Accepts 64500 and AS64500. Of several origins, as in 64500_64501 or {64500,64501}, it returns the

@@ -1,6 +1,7 @@
 // The fields of flows, records and groups. A new one needs an enumerator and a row of kFields.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <cstdint>
 #include <string_view>
@@ -34,6 +35,14 @@ enum class Field {
   kSrcAs,
   kDstAs,
   kUnprovenBytes,
+  kSrcNeighborAs,
+  kDstNeighborAs,
+  kSrcPrefix,
+  kDstPrefix,
+  kSrcAsPath,
+  kDstAsPath,
+  kSrcCommunities,
+  kDstCommunities,
   // Groups only.
   kFlows,
   kDistinct,
@@ -47,7 +56,38 @@ enum class Field {
   kBytesPerPacket,
 };
 
-enum class FieldType { kNumber, kAsNumber, kAddress, kRouter, kTime, kText };
+// The value of a kRouteText is a hash of its text.
+enum class FieldType { kNumber, kAsNumber, kRouteText, kAddress, kRouter, kTime, kText };
+
+// Of an AS path or a set of communities.
+inline constexpr size_t kMaxRouteTextBytes = 8000;
+
+// What the route of an address says. Each has a field for the source, which that for the
+// destination follows.
+enum class RouteAttribute { kOriginAs, kNeighborAs, kPrefix, kAsPath, kCommunities };
+inline constexpr std::array kSourceRouteFields = {Field::kSrcAs, Field::kSrcNeighborAs,
+                                                  Field::kSrcPrefix, Field::kSrcAsPath,
+                                                  Field::kSrcCommunities};
+
+constexpr Field get_destination_field(Field source_field) {
+  return static_cast<Field>(static_cast<int>(source_field) + 1);
+}
+
+// `field` is a route field.
+constexpr RouteAttribute get_route_attribute(Field field) {
+  const auto* next = std::ranges::upper_bound(kSourceRouteFields, field);
+  return static_cast<RouteAttribute>(next - kSourceRouteFields.begin() - 1);
+}
+
+struct RouteValues {
+  uint32_t origin_as = 0;
+  uint32_t neighbor_as = 0;
+  uint64_t prefix = 0;
+  uint64_t as_path = 0;
+  uint64_t communities = 0;
+
+  auto operator<=>(const RouteValues&) const = default;
+};
 
 // Bits of FieldDefinition::uses.
 inline constexpr unsigned kFlowField = 1;
@@ -60,8 +100,8 @@ struct DerivedValues {
   uint64_t distinct_count = 0;
   int64_t start_us = 0;
   int64_t duration_us = 0;
-  uint32_t src_as = 0;
-  uint32_t dst_as = 0;
+  RouteValues source_route;
+  RouteValues destination_route;
 };
 
 // A flow, a record or a group.
@@ -103,8 +143,17 @@ inline bool is_address_field(Field field) {
   return get_definition(field).type == FieldType::kAddress;
 }
 
-// These need an AS table.
 inline bool is_as_field(Field field) { return get_definition(field).type == FieldType::kAsNumber; }
+
+// These need a route table, or for the origin an AS table.
+inline bool is_route_field(Field field) {
+  return is_as_field(field) || get_definition(field).type == FieldType::kRouteText;
+}
+
+// The value of a route field at a time without a route table. RFC 7300 reserves this AS number.
+inline uint64_t get_unknown_value(Field field) {
+  return is_as_field(field) ? UINT32_MAX : UINT64_MAX;
+}
 
 inline bool is_router_field(Field field) {
   return get_definition(field).type == FieldType::kRouter;

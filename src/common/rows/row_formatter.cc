@@ -72,6 +72,7 @@ void RowFormatter::add_column(Field field) {
   }
   column.prefix_size = prefix.copy(column.prefix.data(), column.prefix.size());
   columns_.push_back(column);
+  if (get_definition(field).type == FieldType::kRouteText) max_row_size_ += kMaxRouteTextBytes;
 }
 
 std::string RowFormatter::escape_text(const std::string& text) const {
@@ -141,6 +142,18 @@ char* RowFormatter::write_address(Field field, const FlowKey& key, char* output)
   return write_quote(output);
 }
 
+// A text has only digits, letters and punctuation that needs no escape.
+char* RowFormatter::write_route_field(Field field, uint64_t value, char* output) {
+  if (value == get_unknown_value(field) && options_.find_route_text)
+    return write_text(no_router_text_, output);
+  if (is_as_field(field)) return fmt::format_to(output, FMT_COMPILE("{}"), value);
+  const std::string_view text = options_.find_route_text(field, value, route_text_buffer_);
+  const bool needs_quotes = is_json() || (options_.format == ResultFormat::kCsv &&
+                                          text.find(',') != std::string_view::npos);
+  const std::string_view quote = needs_quotes ? "\"" : "";
+  return write_text(quote, write_text(text, write_text(quote, output)));
+}
+
 inline char* RowFormatter::write_field(Field field, const FlowRow& row, uint64_t value,
                                        char* output) {
   switch (field) {
@@ -158,6 +171,7 @@ inline char* RowFormatter::write_field(Field field, const FlowRow& row, uint64_t
     case Field::kStatus:
       return write_quote(write_text(kRecordStatusNames.at(value), write_quote(output)));
     default:
+      if (is_route_field(field)) return write_route_field(field, value, output);
       return fmt::format_to(output, FMT_COMPILE("{}"), value);
   }
 }

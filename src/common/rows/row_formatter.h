@@ -25,6 +25,8 @@ struct RowFormatOptions {
   std::function<std::vector<RouterId>(Epoch epoch, const Context& context)> find_ingress_routers;
   PrefixLengths source_lengths;
   PrefixLengths destination_lengths;
+  // Set only if the route fields come from the cluster's tables. `buffer` may hold the result.
+  std::function<std::string_view(Field field, uint64_t value, std::string& buffer)> find_route_text;
 };
 
 // Writes rows in one of the text formats. Not thread-safe.
@@ -63,6 +65,7 @@ class RowFormatter {
   // Each returns the end of the text that it wrote at `output`.
   char* write_quote(char* output) const;
   char* write_address(Field field, const FlowKey& key, char* output) const;
+  char* write_route_field(Field field, uint64_t value, char* output);
   char* write_field(Field field, const FlowRow& row, uint64_t value, char* output);
   char* write_table_cell(const OutputColumn& column, const FlowRow& row, uint64_t value,
                          char* output);
@@ -75,6 +78,7 @@ class RowFormatter {
   std::string translation_text_;
   std::vector<OutputColumn> columns_;
   std::string header_;
+  std::string route_text_buffer_;
   size_t max_row_size_ = 0;
   std::map<Epoch, std::unordered_map<uint64_t, std::string>> ingress_texts_;  // By Context::pack.
   size_t ingress_text_bytes_ = 0;

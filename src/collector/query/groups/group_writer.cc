@@ -54,9 +54,12 @@ void GroupWriter::add_rows(FieldReader& reader, RowSelection rows) {
     ValueBlock numbers;
     reader.read_key_values(*distinct, rows, numbers);
     // The lower half of an epoch number is unique within any retention period.
+    const bool is_wide = get_definition(distinct->field).type == FieldType::kRouteText;
     return buffer_entries([&](size_t begin, size_t end, uint64_t index, GroupedValues& values) {
-      for (; begin < end; ++begin)
-        values.narrow.push_back(index << 32 | (numbers[begin] & UINT32_MAX));
+      for (; begin < end; ++begin) {
+        is_wide ? values.wide.push_back({index, numbers[begin], 0})
+                : values.narrow.push_back(index << 32 | (numbers[begin] & UINT32_MAX));
+      }
     });
   }
   AddressBlock addresses;

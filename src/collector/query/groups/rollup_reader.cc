@@ -35,14 +35,19 @@ void visit_saved_totals(const IndexFile& file, const std::vector<SortKeyRange>& 
 std::optional<RollupReader> RollupReader::choose_table(const RowSource& source,
                                                        const Grouping& grouping) {
   if (source.kind != RowKind::kFlows || grouping.distinct) return std::nullopt;
+  std::vector<Field> source_fields = {Field::kSrcAddr};
+  std::ranges::copy(kSourceRouteFields, std::back_inserter(source_fields));
+  std::vector<Field> destination_fields;
+  std::ranges::transform(source_fields, std::back_inserter(destination_fields),
+                         get_destination_field);
   // The smallest comes first.
   const std::vector<Table> tables = {
       {TableId::kProtocols, {Field::kEpoch, Field::kProtocol, Field::kTcpFlags}},
       {TableId::kContexts, {Field::kRouter, Field::kPrevious, Field::kNext}},
       {TableId::kDestinationPorts, {Field::kProtocol, Field::kDstPort}},
       {TableId::kSourcePorts, {Field::kProtocol, Field::kSrcPort}},
-      {TableId::kDestinations, {Field::kDstAddr, Field::kDstAs}},
-      {TableId::kSources, {Field::kSrcAddr, Field::kSrcAs}}};
+      {TableId::kDestinations, destination_fields},
+      {TableId::kSources, source_fields}};
   for (const Table& table : tables) {
     const RollupReader reader(table, source, grouping);
     const auto is_known = [&](Field field) {
@@ -59,6 +64,17 @@ size_t RollupReader::find_field(Field field) const {
   return std::ranges::find(table_.fields, field) - table_.fields.begin();
 }
 
+std::vector<Field> RollupReader::list_route_fields() const {
+  const std::vector<Field> tested_fields = list_tested_fields(source_.filter);
+  std::vector<Field> fields;
+  std::ranges::copy_if(table_.fields, std::back_inserter(fields), [&](Field field) {
+    return is_route_field(field) &&
+           (std::ranges::count(tested_fields, field) > 0 ||
+            std::ranges::count(grouping_.keys, field, &KeyField::field) > 0);
+  });
+  return fields;
+}
+
 // An address test is left to the runs, of which it reads far fewer bytes.
 bool RollupReader::can_evaluate(const Condition& condition) const {
   if (const auto* test = std::get_if<ValueTest>(&condition.test)) {
@@ -69,8 +85,7 @@ bool RollupReader::can_evaluate(const Condition& condition) const {
          std::ranges::all_of(*operands, std::bind_front(&RollupReader::can_evaluate, this));
 }
 
-bool RollupReader::evaluate_condition(const Condition& condition,
-                                      const RollupValues& values) const {
+bool RollupReader::evaluate_condition(const Condition& condition, const FieldValues& values) const {
   if (const auto* test = std::get_if<ValueTest>(&condition.test)) {
     return test->values.contains(values[find_field(test->field)]) != condition.is_negated;
   }
@@ -96,7 +111,9 @@ bool RollupReader::can_read_file(const IndexFile& file,
            epochs.front().epoch / key.epoch_step != epochs.back().epoch / key.epoch_step;
   };
   return epochs.size() == file.get_epochs().size() &&
-         std::ranges::none_of(grouping_.keys, divides_file);
+         std::ranges::none_of(grouping_.keys, divides_file) &&
+         (list_route_fields().empty() ||
+          source_.routes.has_one_version(epochs.front().epoch, epochs.back().epoch));
 }
 
 void RollupReader::read_totals(const IndexFile& file, const BucketSet& buckets,
@@ -106,14 +123,17 @@ void RollupReader::read_totals(const IndexFile& file, const BucketSet& buckets,
       !has_all_buckets && has_saved_buckets() && bucket_seed == kSavedBucketSeed;
   const bool has_addresses = is_address_field(table_.fields[0]);
   const std::vector<KeyField>& keys = grouping_.keys;
-  const bool needs_as =
-      has_as_test(source_.filter) || std::ranges::any_of(keys, is_as_field, &KeyField::field);
+  const std::vector<Field> route_fields = list_route_fields();
   std::vector<size_t> field_indexes;
   for (const KeyField& key : keys) field_indexes.push_back(find_field(key.field));
   std::vector<KeyValue> key_values(keys.size());
   const auto read_entry = [&](const SortKey& saved_key, const GroupTotals& totals) {
-    RollupValues values = get_rollup_values(saved_key);
-    if (needs_as) values[1] = source_.as_table->find_as_number(get_key_address(saved_key));
+    FieldValues values{};
+    std::ranges::copy(get_rollup_values(saved_key), values.begin());
+    for (const Field field : route_fields) {
+      source_.routes.find_values(field, std::array{get_key_address(saved_key)},
+                                 {&file.get_epochs()[0].epoch, 1}, &values[find_field(field)]);
+    }
     if (!evaluate_condition(source_.filter, values)) return;
     for (size_t index = 0; index < keys.size(); ++index) {
       KeyValue& value = key_values[index];

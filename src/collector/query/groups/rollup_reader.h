@@ -39,16 +39,21 @@ class RollupReader {
  private:
   struct Table {
     TableId id;
-    std::vector<Field> fields;  // An address is followed by its AS.
+    std::vector<Field> fields;  // An address is followed by the fields of its route.
   };
 
   RollupReader(Table table, const RowSource& source, const Grouping& grouping)
       : table_(std::move(table)), source_(source), grouping_(grouping) {}
 
+  // By index into Table::fields.
+  using FieldValues = std::array<uint64_t, 1 + kSourceRouteFields.size()>;
+
   // Returns the number of fields if the table lacks `field`.
   size_t find_field(Field field) const;
+  // The route fields of the filter and the grouping.
+  std::vector<Field> list_route_fields() const;
   bool can_evaluate(const Condition& condition) const;
-  bool evaluate_condition(const Condition& condition, const RollupValues& values) const;
+  bool evaluate_condition(const Condition& condition, const FieldValues& values) const;
 
   Table table_;
   const RowSource& source_;

@@ -12,7 +12,8 @@ bool RowOrder::operator()(const ResultRow& first, const ResultRow& second) const
   const auto get_key = [](const ResultRow& result) {
     const FlowRow& row = result.row;
     return std::tie(row.epoch, row.key, row.context, row.tcp_flags, row.version,
-                    row.counters.first_us, result.derived.src_as, result.derived.dst_as);
+                    row.counters.first_us, result.derived.source_route,
+                    result.derived.destination_route);
   };
   return get_key(first) < get_key(second);
 }

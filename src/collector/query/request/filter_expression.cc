@@ -8,6 +8,7 @@
 #include <map>
 
 #include "collector/query/request/filter_tokens.h"
+#include "collector/query/request/route_tests.h"
 #include "common/address_list/address_notation.h"
 #include "common/base/error.h"
 #include "common/rows/row_formatter.h"
@@ -150,26 +151,25 @@ class ExpressionParser {
       return combine_directions(direction, {AddressTest{prefixes, true, false}},
                                 {AddressTest{prefixes, false, true}});
     }
-    const bool is_port = tokens_.accept_keyword({"port"});
-    if (!is_port && !tokens_.accept_keyword({"as"})) {
-      tokens_.throw_unexpected_token(direction == Direction::kEither
-                                         ? "a test such as host, net, port, proto, flags or bytes"
-                                         : "host, ip, net, port or as");
-    }
-    const ValueRanges ranges = parse_values(is_port ? UINT16_MAX : UINT32_MAX);
-    return combine_directions(
-        direction, make_value_condition(is_port ? Field::kSrcPort : Field::kSrcAs, ranges),
-        make_value_condition(is_port ? Field::kDstPort : Field::kDstAs, ranges));
+    const ValueTest source = parse_source_test(direction);
+    ValueTest destination = source;
+    destination.field = get_destination_field(source.field);
+    return combine_directions(direction, {source}, {std::move(destination)});
   }
 
-  // Calls `parse_item` for each item of a non-empty list in brackets. Commas are optional.
-  template <typename ItemParser>
-  void parse_list(ItemParser parse_item) {
-    tokens_.expect_keyword("[");
-    do {
-      parse_item();
-      tokens_.accept_keyword({","});
-    } while (!tokens_.accept_keyword({"]"}));
+  ValueTest parse_source_test(Direction direction) {
+    if (tokens_.accept_keyword({"port"}))
+      return {Field::kSrcPort, ValueSet(parse_values(UINT16_MAX))};
+    if (tokens_.accept_keyword({"as"})) return {Field::kSrcAs, ValueSet(parse_values(UINT32_MAX))};
+    if (tokens_.accept_keyword({"neighbor-as"}))
+      return {Field::kSrcNeighborAs, ValueSet(parse_values(UINT32_MAX))};
+    if (tokens_.accept_keyword({"path-as"}))
+      return make_path_number_test(ValueSet(parse_values(UINT32_MAX)));
+    if (std::optional<ValueTest> test = try_parse_route_text_test(tokens_)) return *std::move(test);
+    tokens_.throw_unexpected_token(
+        direction == Direction::kEither
+            ? "a test such as host, net, port, proto, flags or bytes"
+            : "host, ip, net, port, as, neighbor-as, path-as, prefix or community");
   }
 
   std::vector<AddressRange> parse_addresses() {
@@ -180,7 +180,7 @@ class ExpressionParser {
                          ranges);
     };
     if (tokens_.accept_keyword({"in"})) {
-      parse_list(parse_item);
+      tokens_.parse_list(parse_item);
       return ranges;
     }
     parse_item();
@@ -217,7 +217,7 @@ class ExpressionParser {
     } else if (tokens_.accept_keyword({"<", "lt"})) {
       if (const uint64_t value = parse_number(max); value > 0) ranges.push_back({0, value - 1});
     } else if (tokens_.accept_keyword({"in"})) {
-      parse_list(parse_item);
+      tokens_.parse_list(parse_item);
     } else {
       tokens_.accept_keyword({"=", "==", "eq"});
       parse_item();

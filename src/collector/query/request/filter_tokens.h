@@ -30,6 +30,21 @@ class FilterTokens {
     return *value;
   }
 
+  // Calls `parse_item` for each item of a non-empty list in brackets. Commas are optional.
+  template <typename ItemParser>
+  void parse_list(ItemParser parse_item) {
+    expect_keyword("[");
+    do {
+      parse_item();
+      accept_keyword({","});
+    } while (!accept_keyword({"]"}));
+  }
+  // The same after `in`, and otherwise for one item.
+  template <typename ItemParser>
+  void parse_items(ItemParser parse_item) {
+    accept_keyword({"in"}) ? parse_list(parse_item) : parse_item();
+  }
+
   // Empty at the end.
   std::string_view peek_token() const { return is_at_end() ? "" : tokens_[index_].text; }
 

@@ -31,7 +31,8 @@ RowSource parse_row_source(const ApiRequest& request, RowKind kind, const Deploy
                      format_time(timing.get_start_us(timing.get_epoch(now_us))));
   }
   if (const std::string_view bytes = split_request_body(request).as_table; !bytes.empty()) {
-    source.as_table = std::make_shared<const AsTable>(AsTable::parse_table(bytes, "AS table"));
+    source.routes.as_table =
+        std::make_shared<const AsTable>(AsTable::parse_table(bytes, "AS table"));
   }
   return source;
 }
@@ -150,10 +151,7 @@ void parse_page(const ApiRequest& request, Query& query) {
 
 std::vector<Field> list_result_fields(const Query& query) {
   if (!query.has_groups()) {
-    std::vector<Field> fields =
-        list_fields(query.source.kind == RowKind::kFlows ? kFlowField : kRecordField);
-    if (!query.source.as_table) std::erase_if(fields, is_as_field);
-    return fields;
+    return list_fields(query.source.kind == RowKind::kFlows ? kFlowField : kRecordField);
   }
   std::vector<Field> fields;
   for (const KeyField& key : query.grouping.keys) fields.push_back(key.field);
@@ -164,28 +162,22 @@ std::vector<Field> list_result_fields(const Query& query) {
   return fields;
 }
 
-std::vector<Field> list_default_fields(const Query& query) {
-  if (query.has_groups() || query.format != ResultFormat::kTable) return list_result_fields(query);
+std::vector<Field> list_default_fields(const Query& query, bool shows_routes) {
+  std::vector<Field> all_fields = list_result_fields(query);
+  if (query.has_groups()) return all_fields;
+  std::erase_if(all_fields, [&](Field field) {
+    return !shows_routes && query.source.routes.needs_history(field);
+  });
+  if (query.format != ResultFormat::kTable) return all_fields;
   std::vector fields = {Field::kFirstUs, Field::kSrcAddr,  Field::kSrcPort,  Field::kDstAddr,
                         Field::kDstPort, Field::kProtocol, Field::kTcpFlags, Field::kPackets,
                         Field::kBytes,   Field::kPrevious, Field::kRouter,   Field::kNext};
   if (query.source.kind == RowKind::kRecords) {
     fields.insert(fields.end(), {Field::kVersion, Field::kStatus});
   }
-  if (query.source.as_table) fields.insert(fields.end(), {Field::kSrcAs, Field::kDstAs});
+  std::ranges::copy_if(all_fields, std::back_inserter(fields), is_route_field);
   fields.push_back(Field::kIngressRouters);
   return fields;
-}
-
-void check_as_table_present(const Query& query) {
-  const Grouping& grouping = query.grouping;
-  if (!query.source.as_table &&
-      (has_as_test(query.source.filter) ||
-       std::ranges::any_of(grouping.keys, is_as_field, &KeyField::field) ||
-       (grouping.distinct && is_as_field(grouping.distinct->field)))) {
-    throw InputError("AS numbers need a table: pass --as-table FILE, or {} in the API",
-                     kAsTableSizeParameter);
-  }
 }
 
 }  // namespace
@@ -211,6 +203,8 @@ std::vector<ApiParameter> get_query_parameters() {
           {"misdated", "Search the records that a wrong clock dated in this period instead",
            "boolean"},
           {"fields", "Fields of the result, in order", "array"},
+          {"bgp", "Add the AS numbers, prefixes, AS paths and communities to the default fields",
+           "boolean"},
           {"format", "table, csv, jsonl, json or binary"},
       });
   return parameters;
@@ -227,13 +221,12 @@ Query parse_query(const ApiRequest& request, RowKind kind, const Deployment& dep
   if (query.kind != ResultKind::kRows && query.format == ResultFormat::kBinary) {
     throw InputError("format binary holds only rows that are not grouped");
   }
-  check_as_table_present(query);
   query.source.needs_snapshots = query.kind == ResultKind::kIngressShares;
   if (query.kind == ResultKind::kIngressShares) return query;
   query.order = parse_order(request, query);
   parse_page(request, query);
   query.fields = parse_fields(request, "fields", list_result_fields(query));
-  if (query.fields.empty()) query.fields = list_default_fields(query);
+  if (query.fields.empty()) query.fields = list_default_fields(query, request.get_flag("bgp"));
   return query;
 }
 

@@ -1,6 +1,7 @@
 #include "collector/query/scan/condition.h"
 
 #include <algorithm>
+#include <numeric>
 
 #include "collector/query/scan/range_union.h"
 
@@ -42,6 +43,11 @@ std::optional<std::vector<ValueRange>> list_required_values(const Condition& con
 
 ValueSet::ValueSet(std::vector<ValueRange> ranges)
     : ranges_(unite_inclusive_ranges(std::move(ranges))) {
+  const uint64_t max_value = ranges_.empty() ? 0 : ranges_.back().last;
+  while (max_value >> slot_shift_ > 4 * ranges_.size()) ++slot_shift_;
+  slot_begins_.resize((max_value >> slot_shift_) + 2);
+  for (const ValueRange& range : ranges_) ++slot_begins_[(range.last >> slot_shift_) + 1];
+  std::partial_sum(slot_begins_.begin(), slot_begins_.end(), slot_begins_.begin());
   if (ranges_.size() < 2 || ranges_.back().last > UINT16_MAX) return;
   for (const ValueRange& range : ranges_) {
     is_member_.resize(range.first, false);
@@ -51,7 +57,10 @@ ValueSet::ValueSet(std::vector<ValueRange> ranges)
 }
 
 bool ValueSet::contains(uint64_t value) const {
-  const auto range = std::ranges::lower_bound(ranges_, value, {}, &ValueRange::last);
+  const size_t slot = std::min<uint64_t>(value >> slot_shift_, slot_begins_.size() - 2);
+  const auto range = std::ranges::lower_bound(ranges_.begin() + slot_begins_[slot],
+                                              ranges_.begin() + slot_begins_[slot + 1], value, {},
+                                              &ValueRange::last);
   return range != ranges_.end() && range->first <= value;
 }
 
@@ -96,10 +105,14 @@ bool is_unconditional(const Condition& condition) {
   return operands != nullptr && operands->empty() && !condition.is_negated;
 }
 
-bool has_as_test(const Condition& condition) {
-  if (const auto* test = std::get_if<ValueTest>(&condition.test)) return is_as_field(test->field);
-  const auto* operands = std::get_if<Conjunction>(&condition.test);
-  return operands != nullptr && std::ranges::any_of(*operands, has_as_test);
+std::vector<Field> list_tested_fields(const Condition& condition) {
+  if (const auto* test = std::get_if<ValueTest>(&condition.test)) return {test->field};
+  std::vector<Field> fields;
+  if (const auto* operands = std::get_if<Conjunction>(&condition.test)) {
+    for (const Condition& operand : *operands)
+      std::ranges::copy(list_tested_fields(operand), std::back_inserter(fields));
+  }
+  return fields;
 }
 
 std::optional<std::vector<AddressRange>> list_required_addresses(const Condition& condition) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <span>
 #include <variant>
@@ -31,6 +32,9 @@ class ValueSet {
  private:
   std::vector<ValueRange> ranges_;  // Ascending and disjoint.
   std::vector<bool> is_member_;     // By value. Only for several ranges of 16-bit values.
+  // By a value's bits from slot_shift_ on, the number of ranges that end in the slots before it.
+  std::vector<uint32_t> slot_begins_;
+  int slot_shift_ = 0;
 };
 
 // Holds if one of the selected addresses is in `prefixes`.
@@ -43,6 +47,8 @@ struct AddressTest {
 struct ValueTest {
   Field field = Field::kEpoch;
   ValueSet values;
+  // If set, attach_routes adds the values of the route texts for which it holds.
+  std::function<bool(std::string_view text)> matches_text;
 };
 
 struct Condition;
@@ -62,7 +68,8 @@ Condition make_disjunction(std::vector<Condition> operands);
 
 // Whether `condition` has no test, and so holds for every row.
 bool is_unconditional(const Condition& condition);
-bool has_as_test(const Condition& condition);
+// The fields of its ValueTests.
+std::vector<Field> list_tested_fields(const Condition& condition);
 
 // Every matching row has an address in one of the returned ranges, which are ascending and
 // disjoint. Returns nothing if the condition implies no such ranges.

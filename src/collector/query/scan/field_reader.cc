@@ -44,6 +44,24 @@ void FieldReader::convert_addresses(Endpoint endpoint, RowSelection rows, Conver
   for (uint64_t& value : std::span(values).first(rows.size())) value = cache[value];
 }
 
+void FieldReader::read_route_values(Field field, RowSelection rows, ValueBlock& values) {
+  const Endpoint endpoint = get_endpoint(field);
+  const std::optional<Epoch> epoch =
+      routes_->needs_history(field) ? chunk_.find_constant(Field::kEpoch) : 0;
+  if (epoch) {
+    const auto find_values = [&](std::span<NumericAddress> addresses, uint64_t* output) {
+      routes_->find_values(field, addresses, {&*epoch, 1}, output);
+    };
+    return convert_addresses(endpoint, rows, find_values, route_values_[field], values);
+  }
+  thread_local AddressBlock addresses;
+  ValueBlock epochs;
+  chunk_.read_addresses(endpoint, rows, addresses.data());
+  chunk_.read_values(Field::kEpoch, rows, epochs);
+  routes_->find_values(field, {addresses.data(), rows.size()}, {epochs.data(), rows.size()},
+                       values.data());
+}
+
 // Both times are truncated to milliseconds first, as they are in an IPFIX export.
 void FieldReader::read_duration_ms(RowSelection rows, ValueBlock& values) {
   ValueBlock first_us;
@@ -66,15 +84,6 @@ void FieldReader::read_ratio(Field dividend, uint64_t factor, Field divisor, Row
 
 void FieldReader::read_values(Field field, RowSelection rows, ValueBlock& values) {
   switch (field) {
-    case Field::kSrcAs:
-    case Field::kDstAs: {
-      const auto find_numbers = [&](std::span<NumericAddress> addresses, uint64_t* numbers) {
-        as_table_->find_as_numbers(addresses, numbers);
-      };
-      const Endpoint endpoint = get_endpoint(field);
-      return convert_addresses(endpoint, rows, find_numbers,
-                               as_numbers_[static_cast<size_t>(endpoint)], values);
-    }
     case Field::kDurationMs:
       return read_duration_ms(rows, values);
     case Field::kPacketsPerSecond:
@@ -85,6 +94,7 @@ void FieldReader::read_values(Field field, RowSelection rows, ValueBlock& values
     case Field::kBytesPerPacket:
       return read_ratio(Field::kBytes, 1, Field::kPackets, rows, values);
     default:
+      if (is_route_field(field)) return read_route_values(field, rows, values);
       return chunk_.read_values(field, rows, values);
   }
 }

@@ -1,10 +1,11 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <vector>
 
+#include "collector/bgp/route_lookup.h"
 #include "collector/rows/row_chunk.h"
-#include "common/address_list/as_table.h"
 #include "common/protocol/object_store.h"
 #include "common/rows/field.h"
 #include "common/rows/prefix_lengths.h"
@@ -34,10 +35,10 @@ void clear_host_bits(const PrefixLengths& lengths, std::span<NumericAddress> add
 // element per selected row, and may throw CorruptDataError.
 class FieldReader {
  public:
-  // `snapshot` may be null unless get_snapshot is called, and `as_table` unless an AS field is
+  // `snapshot` may be null unless get_snapshot is called, and `routes` unless a route field is
   // read.
-  FieldReader(RowChunk& chunk, const EpochSnapshot* snapshot, const AsTable* as_table)
-      : chunk_(chunk), snapshot_(snapshot), as_table_(as_table) {}
+  FieldReader(RowChunk& chunk, const EpochSnapshot* snapshot, const RouteLookup* routes)
+      : chunk_(chunk), snapshot_(snapshot), routes_(routes) {}
 
   RowChunk& get_chunk() const { return chunk_; }
   // All objects of the chunk's epoch, which is then only one.
@@ -56,6 +57,7 @@ class FieldReader {
   template <typename Converter>
   void convert_addresses(Endpoint endpoint, RowSelection rows, Converter convert,
                          std::vector<uint64_t>& cache, ValueBlock& values);
+  void read_route_values(Field field, RowSelection rows, ValueBlock& values);
   void read_duration_ms(RowSelection rows, ValueBlock& values);
   // dividend * factor / divisor, or 0 if the divisor is 0.
   void read_ratio(Field dividend, uint64_t factor, Field divisor, RowSelection rows,
@@ -63,10 +65,10 @@ class FieldReader {
 
   RowChunk& chunk_;
   const EpochSnapshot* snapshot_;
-  const AsTable* as_table_;
+  const RouteLookup* routes_;
   // By Endpoint and dictionary index.
   std::array<std::vector<uint64_t>, 2> address_hashes_;
-  std::array<std::vector<uint64_t>, 2> as_numbers_;
+  std::map<Field, std::vector<uint64_t>> route_values_;  // By dictionary index.
 };
 
 }  // namespace flowstitch::collector

@@ -125,7 +125,7 @@ class ShardScan {
   void scan_chunk(RowChunk& chunk, const EpochSnapshot* snapshot, size_t thread_index,
                   uint32_t& first_row) {
     check_not_cancelled(cancellation_);
-    FieldReader reader(chunk, snapshot, source_.as_table.get());
+    FieldReader reader(chunk, snapshot, &source_.routes);
     filter_chunk(reader, source_.filter, [&](RowSelection rows) {
       if (is_finished_ || rows.back() < first_row) return;
       if (!handle_rows_(reader, rows, thread_index)) is_finished_ = true;

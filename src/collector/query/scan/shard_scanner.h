@@ -19,8 +19,8 @@ struct RowSource {
   RowKind kind = RowKind::kFlows;
   EpochRange range;
   Condition filter;
-  std::shared_ptr<const AsTable> as_table;  // May be null unless an AS field is read.
-  bool needs_snapshots = false;             // Whether FieldReader::get_snapshot is called.
+  RouteLookup routes;
+  bool needs_snapshots = false;  // Whether FieldReader::get_snapshot is called.
 };
 
 // Called on several threads at once. Returns false if it needs no more rows.

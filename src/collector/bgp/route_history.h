@@ -1,0 +1,97 @@
+// Several route tables in one structure, which needs the memory of one table and of the changes.
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <functional>
+#include <mutex>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "common/address_list/address_map.h"
+#include "common/base/shared_bytes.h"
+#include "common/bgp/route_table.h"
+#include "common/rows/field.h"
+
+namespace flowstitch::collector {
+
+inline constexpr size_t kMaxRouteChangeCount = 32'000'000;
+// The value of every route field for an address without a route, and its text.
+inline constexpr uint64_t kUnroutedValue = 0;
+inline constexpr std::string_view kUnroutedText = "(unrouted)";
+
+// Both give the value that stands for a text in filters and groups. It is equal on all collectors.
+uint64_t hash_route_text(std::string_view text);
+uint64_t hash_route_prefix(const RoutePrefix& prefix);
+
+struct RouteStep {
+  SharedBytes content;        // A result of encode_route_table.
+  bool is_whole = false;      // Otherwise it changes the result of the previous step.
+  bool ends_version = false;  // The result is the history's next version.
+};
+
+// Immutable and thread-safe.
+class RouteHistory {
+ public:
+  // Throws InputError if the versions have more than kMaxRouteChangeCount changes.
+  explicit RouteHistory(std::span<const RouteStep> steps);
+
+  // Writes the value of the route field `field` for each address, in the version at the same index.
+  // The value for kNoVersion is get_unknown_value(field).
+  static constexpr uint32_t kNoVersion = UINT32_MAX;
+  void find_values(Field field, std::span<const NumericAddress> addresses, const uint32_t* versions,
+                   uint64_t* values) const;
+
+  // `value` is a result of find_values for a text field. `buffer` may hold the result.
+  std::string_view find_text(Field field, uint64_t value, std::string& buffer) const;
+  // The values of the AS paths or sets of communities for which `is_match` holds.
+  std::vector<uint64_t> find_matching_values(
+      Field field, const std::function<bool(std::string_view text)>& is_match) const;
+
+ private:
+  class Builder;
+  using TextMap = absl::flat_hash_map<uint64_t, std::string>;
+
+  // Indexes into paths_ and community_hashes_. Both are 0 if the prefix has no route.
+  struct Attributes {
+    uint32_t path_index = 0;
+    uint32_t community_index = 0;
+
+    bool operator==(const Attributes&) const = default;
+  };
+  struct Change {
+    uint32_t first_version = 0;
+    Attributes attributes;
+  };
+  struct PathValues {
+    uint64_t hash = 0;
+    uint32_t origin_as = 0;
+    uint32_t neighbor_as = 0;
+  };
+
+  // In attributes_, it marks a prefix whose route differs between versions. The rest of path_index
+  // is then its first index in changes_, and community_index is the number of its changes.
+  static constexpr uint32_t kHasChangesFlag = 1U << 31;
+
+  // Replaces `prefix_index` with that of the longest containing prefix that `version` has.
+  Attributes resolve_changes(uint64_t& prefix_index, uint32_t version) const;
+  const TextMap& get_texts(Field field) const;
+
+  AddressMap prefix_indexes_;  // Of the longest prefix that any version has, or 0.
+  // By prefix index.
+  std::vector<RoutePrefix> prefixes_;
+  std::vector<uint32_t> parent_indexes_;
+  std::vector<Attributes> attributes_;
+
+  std::vector<Change> changes_;
+  std::vector<PathValues> paths_;
+  std::vector<uint64_t> community_hashes_;
+  TextMap path_texts_;
+  TextMap community_texts_;
+  // Built when the first prefix is printed.
+  mutable std::once_flag prefix_hash_flag_;
+  mutable absl::flat_hash_map<uint64_t, uint32_t> prefix_indexes_by_hash_;
+};
+
+}  // namespace flowstitch::collector

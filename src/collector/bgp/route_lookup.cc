@@ -1,0 +1,39 @@
+#include "collector/bgp/route_lookup.h"
+
+#include <algorithm>
+
+#include "collector/rows/row_chunk.h"
+
+namespace flowstitch::collector {
+
+std::vector<RoutePeriod>::const_iterator RouteLookup::find_period(Epoch epoch) const {
+  return std::prev(std::ranges::upper_bound(periods, epoch, {}, &RoutePeriod::first_epoch));
+}
+
+void RouteLookup::find_values(Field field, std::span<const NumericAddress> addresses,
+                              std::span<const Epoch> epochs, uint64_t* values) const {
+  if (!needs_history(field)) return as_table->find_as_numbers(addresses, values);
+  if (addresses.empty()) return;
+  std::array<uint32_t, kBlockSize> versions;
+  if (const auto [first, last] = std::ranges::minmax(epochs); has_one_version(first, last)) {
+    std::fill_n(versions.begin(), addresses.size(), find_period(first)->version);
+  } else {
+    std::ranges::transform(epochs, versions.begin(),
+                           [&](Epoch epoch) { return find_period(epoch)->version; });
+  }
+  history->find_values(field, addresses, versions.data(), values);
+}
+
+void RouteLookup::add_values(std::span<const Field> fields, ResultRow& result) const {
+  const FlowKey& key = result.row.key;
+  for (const Field field : fields) {
+    if (!is_route_field(field)) continue;
+    const NumericAddress address = make_numeric_address(
+        get_endpoint(field) == Endpoint::kSource ? key.src_addr : key.dst_addr, key.ip_version);
+    uint64_t value = 0;
+    find_values(field, {&address, 1}, {&result.row.epoch, 1}, &value);
+    get_definition(field).access.set_value(value, result);
+  }
+}
+
+}  // namespace flowstitch::collector
