@@ -21,11 +21,11 @@ inline uint32_t get_next_sequence(std::span<const StoredObject> objects) {
 }
 
 template <typename Proto>
-Proto parse_object(const StoredObject& object) {
+Proto parse_object(const StoredObject& object, uint32_t format_version = kBillingFormatVersion) {
   auto proto = parse_proto<Proto>(object.content.view());
-  if (proto.format_version() != kBillingFormatVersion) {
+  if (proto.format_version() != format_version) {
     throw Error("a stored {} has format version {}; this release reads version {}",
-                proto.GetTypeName(), proto.format_version(), kBillingFormatVersion);
+                proto.GetTypeName(), proto.format_version(), format_version);
   }
   return proto;
 }

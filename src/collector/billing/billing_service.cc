@@ -433,7 +433,9 @@ std::optional<std::vector<Statement>> BillingService::try_compute_statements(
 // Whether this replica has flows before `epoch`, or totals of an earlier day.
 bool BillingService::has_earlier_epochs(Epoch epoch) const {
   const auto day = static_cast<Epoch>(std::max<int64_t>(timing_.get_start_us(epoch) / kDayUs, 1));
-  return !context_.store.list_local_epochs(kPermanentEpoch + 1, day - 1).empty() ||
+  return !context_.store
+              .list_local_epochs(kPermanentEpoch + 1, std::min(day, kFirstTotalsPartition) - 1)
+              .empty() ||
          !context_.store.list_local_epochs(kFirstTimedEpoch, epoch - 1).empty();
 }
 

@@ -120,9 +120,10 @@ void BillingStore::evict_headers_before(Epoch epoch) {
 }
 
 std::optional<Epoch> BillingStore::find_first_billed_epoch() {
-  const auto local_days = store_.list_local_epochs(kPermanentEpoch + 1, kFirstTimedEpoch - 1);
-  const auto days = store_.read_quorum_digests(
-      kPermanentEpoch + 1, local_days.empty() ? kFirstTimedEpoch - 1 : local_days.front().epoch);
+  const auto local_days = store_.list_local_epochs(kPermanentEpoch + 1, kFirstTotalsPartition - 1);
+  const auto days = store_.read_quorum_digests(kPermanentEpoch + 1, local_days.empty()
+                                                                        ? kFirstTotalsPartition - 1
+                                                                        : local_days.front().epoch);
   if (days.empty()) return std::nullopt;
   const Epoch first = get_last_epoch_of_day(timing_, days.front().epoch - 1) + 1;
   const auto headers = read_day_headers(first);

@@ -5,12 +5,15 @@
 #include <algorithm>
 #include <map>
 
+#include "collector/index/prefix_counter.h"
 #include "collector/index/varint.h"
 #include "collector/merge/merged_batch.h"
 #include "common/base/cancellation.h"
 
 namespace flowstitch::collector {
 namespace {
+
+constexpr size_t kListedPrefixCount = 512;
 
 void sum_group_totals(const SortKey& /*key*/, std::span<const std::string_view> values,
                       std::string& output) {
@@ -36,6 +39,11 @@ class FlowRollupBuilder {
         totals[value] += {1, packets[index], bytes[index]};
       }
     }
+    for (const Endpoint endpoint : kEndpoints) {
+      chunk.read_addresses(endpoint, rows, addresses_.data());
+      prefixes_[static_cast<size_t>(endpoint)].add_flows(std::span(addresses_).first(rows.size()),
+                                                         packets, bytes);
+    }
     chunk.read_values(Field::kRouter, rows, values);
     chunk.read_values(Field::kPrevious, rows, previous_hops);
     chunk.read_values(Field::kNext, rows, next_hops);
@@ -60,13 +68,10 @@ class FlowRollupBuilder {
     for (const auto& [context, totals] : other.contexts_) contexts_[context] += totals;
   }
 
-  void write_tables(Epoch epoch, SortedFileWriter& writer) const {
+  void list_entries(Epoch epoch, const FlowEntryHandler& handle_entry) const {
     const auto add_entry = [&](TableId table, const RollupValues& values,
                                const GroupTotals& totals) {
-      if (totals.flow_count == 0) return;
-      std::string value;
-      append_group_totals(totals, value);
-      writer.add_entry(make_rollup_key(table, values), value);
+      if (totals.flow_count > 0) handle_entry(make_rollup_key(table, values), totals);
     };
     for (const ProtocolTable& table : protocol_tables_) {
       for (uint64_t protocol = 0; protocol < table.totals.size(); ++protocol) {
@@ -85,6 +90,25 @@ class FlowRollupBuilder {
     }
   }
 
+  // The first of `builders` has the totals of all.
+  static void list_prefix_entries(std::span<const FlowRollupBuilder> builders,
+                                  const FlowEntryHandler& handle_entry) {
+    GroupTotals all_flows{};
+    for (const auto& [context, totals] : builders[0].contexts_) all_flows += totals;
+    for (const TableId table : {TableId::kSourcePrefixes, TableId::kDestinationPrefixes}) {
+      std::vector<const PrefixCounter*> counters;
+      for (const FlowRollupBuilder& builder : builders) {
+        counters.push_back(&builder.prefixes_[table == TableId::kDestinationPrefixes]);
+      }
+      const auto [prefixes, is_truncated] =
+          PrefixCounter::list_largest(counters, kListedPrefixCount);
+      handle_entry(make_rollup_key(table, {0, !is_truncated}), all_flows);
+      for (const PrefixTotals& prefix : prefixes) {
+        handle_entry(make_rollup_key(table, {prefix.code, prefix.is_exact}), prefix.totals);
+      }
+    }
+  }
+
  private:
   struct ProtocolTable {
     TableId id;
@@ -96,12 +120,14 @@ class FlowRollupBuilder {
                                                     {TableId::kSourcePorts, Field::kSrcPort},
                                                     {TableId::kDestinationPorts, Field::kDstPort}}};
   absl::flat_hash_map<uint64_t, GroupTotals> contexts_;  // By Context::pack.
+  std::array<PrefixCounter, kEndpoints.size()> prefixes_;
+  std::array<NumericAddress, kBlockSize> addresses_;
 };
 
 }  // namespace
 
 const IndexKind kFlowRollup{
-    .name = "flow.rollup", .version = 1, .combine_values = sum_group_totals};
+    .name = "flow.rollup", .version = 2, .combine_values = sum_group_totals, .min_version = 1};
 
 void append_group_totals(const GroupTotals& totals, std::string& output) {
   for (const uint64_t value : {totals.flow_count, totals.packets, totals.bytes}) {
@@ -114,8 +140,8 @@ GroupTotals decode_group_totals(std::string_view value) {
   return {read_varint(cursor), read_varint(cursor), read_varint(cursor)};
 }
 
-void write_flow_rollup(const MergedEpoch& epoch, const ThreadOptions& threads,
-                       const std::stop_token& stop, SortedFileWriter& writer) {
+void list_flow_entries(const MergedEpoch& epoch, const ThreadOptions& threads,
+                       const std::stop_token& stop, const FlowEntryHandler& handle_entry) {
   std::vector<FlowRollupBuilder> builders(threads.thread_count);
   run_tasks(epoch.get_batch_count(), threads, [&](size_t index, size_t thread_index) {
     FlowRollupBuilder& builder = builders[thread_index];
@@ -126,7 +152,18 @@ void write_flow_rollup(const MergedEpoch& epoch, const ThreadOptions& threads,
   });
   for (const FlowRollupBuilder& other : std::span(builders).subspan(1))
     builders[0].add_totals(other);
-  builders[0].write_tables(epoch.get_epoch(), writer);
+  builders[0].list_entries(epoch.get_epoch(), handle_entry);
+  FlowRollupBuilder::list_prefix_entries(builders, handle_entry);
+}
+
+void write_flow_rollup(const MergedEpoch& epoch, const ThreadOptions& threads,
+                       const std::stop_token& stop, SortedFileWriter& writer) {
+  std::string value;
+  list_flow_entries(epoch, threads, stop, [&](const SortKey& key, const GroupTotals& totals) {
+    value.clear();
+    append_group_totals(totals, value);
+    writer.add_entry(key, value);
+  });
 }
 
 }  // namespace flowstitch::collector

@@ -3,6 +3,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <span>
 #include <stop_token>
 #include <string>
@@ -33,7 +34,7 @@ void append_group_totals(const GroupTotals& totals, std::string& output);
 // Throws CorruptDataError.
 GroupTotals decode_group_totals(std::string_view value);
 
-// The first byte of a key. The values are stored. Tables 5 to 8 lie in the flow rollup.
+// The first byte of a key. The values are stored. Tables 5 to 10 lie in the flow rollup.
 enum class TableId : uint8_t {
   kSources = 1,
   kSourceBounds = 2,  // By bucket, an upper bound on each total of any of its addresses.
@@ -43,6 +44,10 @@ enum class TableId : uint8_t {
   kSourcePorts = 6,
   kDestinationPorts = 7,
   kContexts = 8,
+  // The largest prefixes by their code, and 1 if the totals are exact. Code 0 has all flows, and 1
+  // if every prefix is listed.
+  kSourcePrefixes = 9,
+  kDestinationPrefixes = 10,
 };
 
 inline TableId get_table_id(const SortKey& key) { return static_cast<TableId>(key.high >> 56); }
@@ -72,7 +77,11 @@ inline NumericAddress get_key_address(const SortKey& key) {
 
 extern const IndexKind kFlowRollup;
 
-// Adds the tables from kProtocols on. Throws Error.
+using FlowEntryHandler = std::function<void(const SortKey& key, const GroupTotals& totals)>;
+
+// Both give the tables from kProtocols on, in key order, and throw Error.
+void list_flow_entries(const MergedEpoch& epoch, const ThreadOptions& threads,
+                       const std::stop_token& stop, const FlowEntryHandler& handle_entry);
 void write_flow_rollup(const MergedEpoch& epoch, const ThreadOptions& threads,
                        const std::stop_token& stop, SortedFileWriter& writer);
 

@@ -10,7 +10,7 @@ bool is_index_current(const IndexBuilder& builder, const IndexLocation& location
   try {
     const std::optional<IndexFile> file =
         open_index_file(builder.kind, location.get_path(builder.store));
-    return file &&
+    return file && file->get_version() == builder.kind.version &&
            select_described_epochs(*file, epochs, builder.timing_bounds).size() == epochs.size();
   } catch (const CorruptDataError&) {
     return false;

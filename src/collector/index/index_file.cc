@@ -32,7 +32,8 @@ std::string encode_index_metadata(const IndexKind& kind, const IndexMetadata& me
 
 IndexFile::IndexFile(const IndexKind& kind, FileDescriptor file) : entries_(std::move(file)) {
   ByteCursor cursor(entries_.get_metadata());
-  if (cursor.read_value<uint32_t>() != kind.version ||
+  version_ = cursor.read_value<uint32_t>();
+  if (version_ < kind.min_version || version_ > kind.version ||
       cursor.read_value<uint32_t>() != kMergeRulesVersion) {
     throw CorruptDataError("expected format version {} and merge rules {}", kind.version,
                            kMergeRulesVersion);

@@ -30,6 +30,8 @@ struct IndexKind {
   bool is_derived_from_runs = false;
   bool has_epoch_files = true;          // False requires is_derived_from_runs.
   const char* obsolete_name = nullptr;  // Of an earlier release's files that these replace.
+  // Files from this version on only lack tables, so they are read until they have been replaced.
+  uint32_t min_version = version;
 };
 
 struct IndexMetadata {
@@ -46,12 +48,14 @@ class IndexFile {
   IndexFile(const IndexKind& kind, FileDescriptor file);
 
   const SortedFile& get_entries() const { return entries_; }
+  uint32_t get_version() const { return version_; }
   int64_t get_epoch_us() const { return metadata_.epoch_us; }
   const std::vector<EpochIdentity>& get_epochs() const { return metadata_.epochs; }
   uint64_t get_timing_bounds() const { return metadata_.timing_bounds; }
 
  private:
   SortedFile entries_;
+  uint32_t version_;
   IndexMetadata metadata_;
 };
 

@@ -21,11 +21,12 @@ enum class Worker {
   kSummary,  // This worker and the later ones have a lower priority than queries.
   kTotals,
   kIndex,
+  kLongTerm,
 };
 
 inline constexpr std::array kWorkers = {Worker::kReport,    Worker::kMerge,   Worker::kByteCount,
                                         Worker::kRetention, Worker::kSummary, Worker::kTotals,
-                                        Worker::kIndex};
+                                        Worker::kIndex,     Worker::kLongTerm};
 
 // One run of a step, for the epochs [first, last]. They may have no objects.
 struct StepTask {

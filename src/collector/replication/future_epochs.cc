@@ -13,9 +13,9 @@ std::vector<std::string> list_future_store_paths(Disk& disk, const Timing& timin
   std::vector<std::string> paths;
   for (const std::string& name : disk.list_directory("epochs")) {
     const Epoch epoch = std::strtoull(name.c_str(), nullptr, 10);
-    if (epoch > (epoch < kFirstTimedEpoch ? today : open_epoch)) {
-      paths.push_back(get_epoch_directory(epoch));
-    }
+    Epoch present = epoch < kFirstTimedEpoch ? today : open_epoch;
+    if (is_totals_partition(epoch)) present = get_totals_partition(get_resolution(epoch), today);
+    if (epoch > present) paths.push_back(get_epoch_directory(epoch));
   }
   for (const std::string& file_name : disk.list_directory(kRunDirectory)) {
     const std::optional<RunName> name = parse_run_name(file_name);

@@ -63,6 +63,10 @@ LocalStore::LocalStore(Disk& disk, StoreOptions options)
     measure_epoch(epoch);
   }
   first_retained_epoch_ = marked_epoch_ = read_retention_marker(disk_);
+  for (const Resolution resolution : kResolutions) {
+    marked_partitions_[resolution] = read_totals_marker(disk_, resolution);
+    expire_partitions_before(resolution, marked_partitions_[resolution]);
+  }
   // A crash may have come between an expiry object and its marker.
   for (const EpochSelection& newest :
        select_epochs(kFirstTimedEpoch, UINT64_MAX, kProtectedEpochCount)) {
@@ -338,7 +342,7 @@ std::vector<EpochDigest> LocalStore::list_served_epochs(Epoch first, Epoch last)
   const Epoch first_listed = get_first_served_epoch();
   std::vector<EpochDigest> digests;
   for (const EpochSelection& selection : select_epochs(first, last)) {
-    if (is_expired(selection.epoch, first_listed)) continue;
+    if (is_expired(selection.epoch, first_listed) || is_deleted(selection.epoch)) continue;
     digests.push_back({selection.epoch, selection.digest});
   }
   return digests;
@@ -529,6 +533,21 @@ std::vector<Epoch> LocalStore::remove_expired_epochs(Epoch open_epoch) {
   return removed_epochs;
 }
 
+// The marker comes first, so that no process serves the rest of an interrupted deletion.
+void LocalStore::remove_expired_partitions() {
+  for (const Resolution resolution : kResolutions) {
+    const Epoch end = get_first_retained_partition(resolution);
+    if (marked_partitions_[resolution] < end) {
+      write_totals_marker(disk_, end);
+      marked_partitions_[resolution] = end;
+    }
+    for (auto entry = epoch_bytes_.lower_bound(get_totals_partition(resolution, 0));
+         entry != epoch_bytes_.end() && entry->first < end;) {
+      remove_epoch((entry++)->first);
+    }
+  }
+}
+
 void LocalStore::save_expiry(Epoch open_epoch, Epoch first_retained_epoch) {
   if (marked_epoch_ < first_retained_epoch) {
     write_retention_marker(disk_, first_retained_epoch);
@@ -540,7 +559,8 @@ void LocalStore::save_expiry(Epoch open_epoch, Epoch first_retained_epoch) {
 }
 
 bool LocalStore::remove_epoch(Epoch epoch) {
-  CHECK_INVARIANT(epoch >= kFirstTimedEpoch, "retention deletes the permanent partition {}", epoch);
+  CHECK_INVARIANT(epoch >= kFirstTotalsPartition, "retention deletes the permanent partition {}",
+                  epoch);
   {
     const std::scoped_lock lock(mutex_);
     epochs_.erase(epoch);

@@ -9,6 +9,7 @@
 #include "collector/replication/snapshot_cache.h"
 #include "collector/replication/stored_epoch.h"
 #include "common/base/hash_ranges.h"
+#include "common/protocol/totals_partitions.h"
 
 namespace flowstitch::collector {
 
@@ -96,7 +97,18 @@ class LocalStore {
   // The earlier timed epochs have expired on the shard. This replica neither stores nor fetches
   // their objects.
   Epoch get_first_retained_epoch() const { return first_retained_epoch_; }
-  bool is_deleted(Epoch epoch) const { return is_expired(epoch, first_retained_epoch_); }
+  bool is_deleted(Epoch epoch) const {
+    return is_totals_partition(epoch) ? epoch < first_retained_partitions_[get_resolution(epoch)]
+                                      : is_expired(epoch, first_retained_epoch_);
+  }
+  // The counterparts of get_first_retained_epoch and expire_epochs_before for long-term totals.
+  Epoch get_first_retained_partition(Resolution resolution) const {
+    return first_retained_partitions_[resolution];
+  }
+  void expire_partitions_before(Resolution resolution, Epoch end) {
+    first_retained_partitions_[resolution] =
+        std::max(get_first_retained_partition(resolution), end);
+  }
   // Only for the replica's own thread, once two replicas have voted for `end`.
   void expire_epochs_before(Epoch end) {
     agreed_expiry_ = std::max(agreed_expiry_.load(), end);
@@ -136,6 +148,8 @@ class LocalStore {
   uint64_t count_unremoved_bytes() const;
   // Saves the first retained epoch, and deletes the earlier ones that are left. Returns those.
   std::vector<Epoch> remove_expired_epochs(Epoch open_epoch);
+  // The same for the partitions of long-term totals.
+  void remove_expired_partitions();
 
  private:
   struct OpenSegment {
@@ -175,6 +189,7 @@ class LocalStore {
   std::atomic<Epoch> first_stored_epoch_ = kFirstTimedEpoch;
   std::atomic<Epoch> agreed_expiry_ = kFirstTimedEpoch;
   std::atomic<Epoch> saved_expiry_ = kFirstTimedEpoch;
+  ByResolution<std::atomic<Epoch>> first_retained_partitions_{};
   std::atomic<uint64_t> used_bytes_ = 0;
   std::atomic<uint64_t> overhead_bytes_ = 0;
   SnapshotCache snapshots_;
@@ -195,6 +210,7 @@ class LocalStore {
   std::map<Epoch, DiskUsage> epoch_bytes_;
   Epoch next_retried_epoch_ = 0;
   Epoch marked_epoch_ = kFirstTimedEpoch;  // Of the retention marker.
+  ByResolution<Epoch> marked_partitions_{};
 };
 
 }  // namespace flowstitch::collector

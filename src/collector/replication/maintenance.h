@@ -16,6 +16,7 @@ struct MaintenanceOptions {
   // The file system's overhead and the room for two epochs count against the part of
   // retention_bytes above this value.
   uint64_t min_retention_bytes = UINT64_MAX;
+  TotalsRetention totals;
 };
 
 // Retention, index files and scrubbing.
@@ -28,7 +29,7 @@ class Maintenance {
         timing_(timing),
         store_(store),
         retention_(timing, options.retention_us, options.retention_bytes,
-                   options.min_retention_bytes, store),
+                   options.min_retention_bytes, store, options.totals),
         scrubber_(store),
         write_executor_(write_executor),
         scrub_executor_(scrub_executor) {}

@@ -41,11 +41,23 @@ int64_t PeerStates::get_latest_time_us(int64_t now_us) const {
 }
 
 Epoch PeerStates::count_expiry_votes(Epoch own_vote) const {
+  return count_votes(own_vote, &pb::ReplicaState::first_unexpired_epoch);
+}
+
+Epoch PeerStates::count_expiry_votes(Epoch own_vote, Resolution resolution) const {
+  return count_votes(own_vote, [resolution](const pb::ReplicaState& state) {
+    const auto& votes = state.first_unexpired_partitions();
+    return resolution < votes.size() ? votes[resolution] : 0;
+  });
+}
+
+Epoch PeerStates::count_votes(Epoch own_vote,
+                              const std::function<Epoch(const pb::ReplicaState&)>& get_vote) const {
   std::array<Epoch, kReplicaCount> votes{own_vote};
   size_t vote_count = 1;
   for (const auto& [index, peer] : peers_) {
     if (has_contact_within(index, get_contact_timeout_us(timing_))) {
-      votes.at(vote_count++) = peer.state.first_unexpired_epoch();
+      votes.at(vote_count++) = get_vote(peer.state);
     }
   }
   std::ranges::sort(votes, std::greater());

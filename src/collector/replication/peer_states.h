@@ -17,6 +17,8 @@ class PeerStates {
   int64_t get_latest_time_us(int64_t now_us) const;
   // The second highest among `own_vote` and the votes of the reachable peers.
   Epoch count_expiry_votes(Epoch own_vote) const;
+  // The same for the partitions of long-term totals.
+  Epoch count_expiry_votes(Epoch own_vote, Resolution resolution) const;
   uint32_t get_max_shard_count() const;
   // True if a peer has stated its shard count at `time_us` or later, by its own clock.
   bool has_state_since(int64_t time_us) const;
@@ -27,6 +29,9 @@ class PeerStates {
     pb::ReplicaState state;
     int64_t state_us = 0;  // When `state` arrived.
   };
+
+  Epoch count_votes(Epoch own_vote,
+                    const std::function<Epoch(const pb::ReplicaState&)>& get_vote) const;
 
   const Timing timing_;
   const LocalStore& store_;

@@ -32,7 +32,9 @@ std::vector<EpochDigest> make_digests(const LocalStore& store, const QuorumResul
   check_read_result(store, result);
   std::vector<EpochDigest> digests;
   for (const EpochSelection& selection : result.selections) {
-    if (is_expired(selection.epoch, store.get_first_served_epoch())) continue;
+    if (is_expired(selection.epoch, store.get_first_served_epoch()) ||
+        store.is_deleted(selection.epoch))
+      continue;
     digests.push_back({selection.epoch, selection.compute_total_digest()});
   }
   return digests;

@@ -84,7 +84,11 @@ void Replica::handle_tick(int64_t now_us) {
       .max_bytes = maintenance_.get_retention().get_max_bytes(),
       .write_error = writer_.get_error(),
       .hides_present = hides_present(store_.get_first_retained_epoch(), timing_.get_epoch(now_us)),
-      .read_error = store_.find_read_error(0, kLastEpoch)};
+      .read_error = store_.find_read_error(0, kLastEpoch),
+      .are_peers_upgraded = std::ranges::all_of(peers_.get_peers(), [&](ReplicaIndex peer) {
+        const NodeId node{Role::kCollector, peers_.get_collector_index(peer)};
+        return transport_.get_peer_release(node) >= Release::kVersion7;
+      })};
 }
 
 void Replica::collect_metrics(Metrics& metrics) const {
@@ -136,6 +140,11 @@ void Replica::update_shared_state(int64_t now_us) {
   pb::ReplicaState state;
   state.set_time_us(now_us);
   state.set_first_unexpired_epoch(maintenance_.get_retention().get_vote());
+  for (const Resolution resolution : kResolutions) {
+    const Epoch vote = maintenance_.get_retention().get_vote(resolution);
+    store_.expire_partitions_before(resolution, peer_states_.count_expiry_votes(vote, resolution));
+    state.add_first_unexpired_partitions(vote);
+  }
   const Epoch next_epoch = timing_.get_epoch(now_us) + 1;
   update_announced_shard_count(next_epoch);
   state.set_shard_count(std::max(shards_.get_shard_count(next_epoch), announced_shard_count_));

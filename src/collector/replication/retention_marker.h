@@ -2,6 +2,7 @@
 // marker files. See docs/formats/collector-directory.md.
 #pragma once
 
+#include "common/protocol/totals_partitions.h"
 #include "common/storage/object_file.h"
 
 namespace flowstitch::collector {
@@ -18,5 +19,8 @@ Epoch decode_expiry_id(const ObjectId& id);
 Epoch read_retention_marker(Disk& disk);
 // Throws Error.
 void write_retention_marker(Disk& disk, Epoch first_retained_epoch);
+// The same for the partitions of long-term totals. The result is 0 without a marker.
+Epoch read_totals_marker(Disk& disk, Resolution resolution);
+void write_totals_marker(Disk& disk, Epoch first_retained_partition);
 
 }  // namespace flowstitch::collector

@@ -11,6 +11,8 @@ namespace {
 constexpr uint64_t kDefaultCapacityPercent = 90;
 // A replica votes this far below its size limit, which leaves room for the uploads meanwhile.
 constexpr uint64_t kExpiryMarginPercent = 1;
+// A full disk can save no totals, so the size limit waits for them only this long.
+constexpr int64_t kMaxHeldEpochCount = 2;
 constexpr size_t kRecentEpochCount = 10;
 // Beyond this, an epoch's cache holds the files of its whole hour.
 constexpr uint64_t kMaxEpochBytesPerObjectByte = 4;
@@ -41,6 +43,7 @@ void RetentionPolicy::remove_expired_epochs(Epoch open_epoch) {
         "deleted epoch {} before its retention age, because two replicas' limits exclude it",
         epoch);
   }
+  store_.remove_expired_partitions();
 }
 
 void RetentionPolicy::update_vote(Epoch open_epoch) {
@@ -55,8 +58,55 @@ void RetentionPolicy::update_vote(Epoch open_epoch) {
         "reached; give all replicas the same limit, and start any that is down",
         count_retained_bytes() - get_max_bytes(), get_max_bytes());
   }
-  vote_ = std::max(
-      {vote_.load(), apply_age_limit(open_epoch, epochs), apply_size_limit(open_epoch, epochs)});
+  const Epoch size_vote = apply_size_limit(open_epoch, epochs);
+  Epoch vote = apply_hold(std::max(apply_age_limit(open_epoch, epochs), size_vote), epochs);
+  if (blocking_epoch_ && size_vote > std::max(vote, vote_.load()) &&
+      store_.get_elapsed_us() - blocking_start_us_ >= kMaxHeldEpochCount * timing_.epoch_us) {
+    log_warning(
+        "voting to delete epochs {} to {} without their long-term totals, because the store "
+        "exceeds its size limit of {} bytes",
+        *blocking_epoch_, size_vote, get_max_bytes());
+    vote = size_vote;
+  }
+  vote_ = std::max(vote_.load(), vote);
+  for (const Resolution resolution : kResolutions) update_totals_vote(open_epoch, resolution);
+}
+
+Epoch RetentionPolicy::apply_hold(Epoch requested_vote, std::span<const EpochUsage> epochs) {
+  if (totals_.hold == nullptr) return requested_vote;
+  const std::optional<Epoch> held_epoch = totals_.hold->find_held_epoch(
+      store_.get_first_served_epoch(), requested_vote,
+      store_.list_served_epochs(kFirstTimedEpoch, requested_vote + 1));
+  const auto blocking_epoch = count_retained_bytes() > get_max_bytes() ? held_epoch : std::nullopt;
+  if (std::exchange(blocking_epoch_, blocking_epoch) != blocking_epoch) {
+    blocking_start_us_ = store_.get_elapsed_us();
+  }
+  if (!held_epoch) return requested_vote;
+  // A vote also hides the epoch that it names. The predecessor of the held epoch stays served too,
+  // because only then does a change of it show.
+  const auto end = std::ranges::lower_bound(epochs, *held_epoch - 2, {}, &EpochUsage::epoch);
+  return end == epochs.begin() ? kFirstTimedEpoch : std::prev(end)->epoch + 1;
+}
+
+// A day's five-minute totals stay until its hourly ones exist, and those stay at least as long.
+void RetentionPolicy::update_totals_vote(Epoch open_epoch, Resolution resolution) {
+  constexpr int64_t kDayLengthUs = 86'400 * kSecondUs;
+  const Epoch day_count = totals_.day_counts[resolution];
+  const Epoch today =
+      get_totals_partition(resolution, timing_.get_start_us(open_epoch) / kDayLengthUs);
+  const Epoch first = std::max(get_vote(resolution), get_totals_partition(resolution, 0));
+  for (const EpochSelection& selection : store_.select_epochs(first, today)) {
+    const Epoch partition = selection.epoch;
+    if (partition + day_count >= today ||
+        store_.get_min_age_us(partition) < static_cast<int64_t>(day_count) * kDayLengthUs) {
+      return;
+    }
+    const Epoch other =
+        get_totals_partition(resolution == kHourly ? kFiveMinutes : kHourly, partition);
+    const bool has_other = !store_.select_epochs(other, other).empty();
+    if (has_other == (resolution == kHourly)) return;
+    totals_votes_[resolution] = partition + 1;
+  }
 }
 
 // The first epoch that is young enough by its number. It is the predecessor of the oldest served
