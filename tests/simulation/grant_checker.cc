@@ -51,29 +51,35 @@ void GrantChecker::check_record(const FlowRecord& record,
   const auto entry = versions_.find(record.version);
   if (entry == versions_.end()) return add_violation("which does not exist");
   const pb::VersionInfo& info = entry->second->get_info();
-  const auto contexts =
-      decode_range_table(record.context.router, entry->second->get_table(record.context.router));
-  const auto context = std::ranges::find(contexts, record.context, &ContextRanges::context);
-  const auto is_granted = [&](uint32_t key_id) {
-    return context != contexts.end() &&
-           contains_hash(context->ranges,
-                         FlowHasher(hash_keys.at(key_id)).hash_key(record.key).position);
-  };
+  const RouterId router = record.context.router;
   const bool is_for_next_key = record.version == info.next_key_version();
-  if (!is_granted(is_for_next_key ? info.hash_keys().next_key_id() : manifest.hash_key_id()))
+  const uint32_t key_id = is_for_next_key ? info.hash_keys().next_key_id() : manifest.hash_key_id();
+  const uint32_t position = FlowHasher(hash_keys.at(key_id)).hash_key(record.key).position;
+  const auto has_position = [&](const pb::RangeTable& table) {
+    return contains_hash(find_context_ranges(decode_range_table(router, table), record.context),
+                         position);
+  };
+  const auto& large_flow_tables = entry->second->tables.large_flow_tables();
+  const bool is_in_large_flow_range = !is_for_next_key && router < large_flow_tables.size() &&
+                                      has_position(large_flow_tables[router]);
+  if (is_in_large_flow_range) {
+    checker_.increment_counter("large_flow_range_record");
+  } else if (!has_position(entry->second->get_table(router))) {
     return add_violation("which does not grant its hash");
+  }
 
   // The margin is for the clocks of the router and the leader.
   const int64_t last_us = record.sum_parts().last_us;
   if (last_us + 2 * manifest.clock_error_us() + kSecondUs >= info.commit_us() ||
       checker_.has_clock_stepped())
     return;
+  if (is_in_large_flow_range)
+    return add_violation("but it ended before its large flow range began");
   checker_.increment_counter("granted_record");
   if (info.grant_from_us() == 0 || last_us < info.grant_from_us())
     add_violation("but it ended before the grant begins");
   if (is_for_next_key) return;
-  FlowHasher hasher(hash_keys.at(manifest.hash_key_id()));
-  if (has_only_overlapping_routes(record, *entry->second, hasher.hash_key(record.key).position))
+  if (has_only_overlapping_routes(record, *entry->second, position))
     add_violation("which has a second owner on the flow's earlier route");
 }
 

@@ -9,6 +9,7 @@
 #include "common/base/log.h"
 #include "common/protocol/range_table.h"
 #include "controller/estimation/context_join.h"
+#include "controller/planner/large_flow_ranges.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -282,6 +283,7 @@ PlanResult Replanner::update_plan(const PlanRequest& request) {
   add_observed_links(traffic);
   const bool is_new_term = std::exchange(term_, request.term) != request.term;
   fences_.reset();
+  modes_ = request.modes;
   if (!request.current) return plan_first_version(make_network(request, traffic));
 
   estimator_.set_key_rotation_epoch(request.current->get_info().hash_keys().next_key_epoch());
@@ -494,6 +496,14 @@ void Replanner::set_tables(const RangeAssignment& assignment, PlanResult& result
   if (!overlaps.empty()) {
     *tables.mutable_ungranted_tables() =
         std::move(*encode_assignment(overlaps, config_.get_router_count()).mutable_routers());
+  }
+  const RangeAssignment large_flow_ranges =
+      result.evaluation.min_coverage >= kFullCoverage
+          ? RangeAssignment()
+          : assign_large_flow_ranges(planner_.get_graph(), assignment, modes_);
+  if (!large_flow_ranges.empty()) {
+    *tables.mutable_large_flow_tables() = std::move(
+        *encode_assignment(large_flow_ranges, config_.get_router_count()).mutable_routers());
   }
   result.compressed_tables = compress_tables(tables, config_.planner.thread_count);
   result.tables = std::move(tables);

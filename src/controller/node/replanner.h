@@ -116,6 +116,7 @@ class Replanner {
   std::vector<TableState> tables_;  // Indexed by RouterId.
 
   RoutesPointer routes_;
+  std::vector<RouterMode> modes_;  // Of the present request.
   Topology topology_;  // Every link that was ever named or observed. Only those of routes_ are up.
   FormerPaths former_paths_;  // Of the open epoch, from routes_known_since_us_.
   int64_t routes_known_since_us_ = 0;

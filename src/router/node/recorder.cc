@@ -291,7 +291,7 @@ void Recorder::update_checkpoint() {
 }
 
 EpochState Recorder::finish_epoch() {
-  sampler_.discard_standby_entries();
+  sampler_.discard_standby_entries(claims_);
   is_standby_running_ = false;
   EpochState state{
       make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, claims_, hash_key_.id)), files_};

@@ -53,7 +53,7 @@ void Recorder::evict_standby_entries() {
 // The checkpoint states nothing about standby ranges, so it needs no update.
 void Recorder::release_standby_ranges(const RangesByHops& ranges) {
   if (ranges.empty()) return;
-  sampler_.erase_standby_entries(ranges);
+  sampler_.erase_standby_entries(ranges, claims_);
   claims_.release_standby_ranges(ranges);
   sampler_.set_claims(claims_.list_effective_claims());
 }

@@ -16,10 +16,10 @@ RangesByHops decode_ranges(const pb::RangeTable& table) {
 }
 
 RouterVersionPointer decode_version(const pb::VersionRanges& message) {
-  return std::make_shared<const RouterVersion>(
-      RouterVersion{message.version(), message.cutover_us(), decode_ranges(message.ranges()),
-                    message.next_key_version(), message.grant_from_us(),
-                    decode_ranges(message.ungranted_ranges())});
+  return std::make_shared<const RouterVersion>(RouterVersion{
+      message.version(), message.cutover_us(), decode_ranges(message.ranges()),
+      message.next_key_version(), message.grant_from_us(),
+      decode_ranges(message.ungranted_ranges()), decode_ranges(message.large_flow_ranges())});
 }
 
 // The keys in use come first, because the file may since have got another key with the same id.
@@ -112,6 +112,8 @@ pb::Assignment encode_assignment(const RouterAssignment& assignment) {
     *ranges.mutable_ranges() = encode_ranges(version->ranges);
     if (!version->ungranted_ranges.empty())
       *ranges.mutable_ungranted_ranges() = encode_ranges(version->ungranted_ranges);
+    if (!version->large_flow_ranges.empty())
+      *ranges.mutable_large_flow_ranges() = encode_ranges(version->large_flow_ranges);
   }
   *message.mutable_hash_keys() = encode_hash_keys(assignment);
   return message;

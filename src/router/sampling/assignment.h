@@ -27,6 +27,7 @@ struct RouterVersion {
   uint32_t next_key_version = 0;  // The number of these ranges under the next hash key, if any.
   int64_t grant_from_us = 0;      // See VersionRanges in control.proto.
   RangesByHops ungranted_ranges;
+  RangesByHops large_flow_ranges;
 };
 
 using RouterVersionPointer = std::shared_ptr<const RouterVersion>;

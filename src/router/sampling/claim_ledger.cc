@@ -1,6 +1,7 @@
 #include "router/sampling/claim_ledger.h"
 
 #include <algorithm>
+#include <iterator>
 #include <map>
 #include <span>
 #include <utility>
@@ -210,9 +211,42 @@ std::vector<ReceivedVersion> ClaimLedger::list_versions() const {
   return versions;
 }
 
+bool ClaimLedger::has_large_flow_ranges() const {
+  return std::ranges::any_of(
+      claims_, [](const RouterClaim& claim) { return !claim.version->large_flow_ranges.empty(); });
+}
+
+uint32_t ClaimLedger::find_large_flow_version(EntryPosition position, int64_t time_us) const {
+  const auto later = std::ranges::upper_bound(claims_, time_us, {}, &RouterClaim::begin_us);
+  if (later == claims_.begin()) return 0;
+  const RouterVersion& version = *later[-1].version;
+  const auto entry = version.large_flow_ranges.find(position.hops);
+  return entry != version.large_flow_ranges.end() && contains_hash(entry->second, position.position)
+             ? version.number
+             : 0;
+}
+
+// Each is disjoint from the admitting claims and from `taken_ranges`, to which it is added.
+std::vector<EffectiveClaim> ClaimLedger::list_large_flow_claims(RangesByHops& taken_ranges) const {
+  std::vector<EffectiveClaim> results;
+  if (!has_large_flow_ranges()) return results;
+  const RangesByHops admitting_ranges = unite_admitting_ranges();
+  for (auto claim = claims_.rbegin(); claim != claims_.rend(); ++claim) {
+    if (claim->state != ClaimState::kActive) break;
+    RangesByHops ranges = subtract_context_ranges(
+        subtract_context_ranges(claim->version->large_flow_ranges, taken_ranges), admitting_ranges);
+    add_context_ranges(ranges, taken_ranges);
+    results.push_back({.version = claim->version->number,
+                       .ranges = std::move(ranges),
+                       .state = ClaimState::kLargeFlows});
+  }
+  return results;
+}
+
 std::vector<EffectiveClaim> ClaimLedger::list_effective_claims() const {
   std::vector<EffectiveClaim> results;
   RangesByHops newer_ranges = standby_ranges_;  // Of all claims, only revoked ones overlap these.
+  std::vector<EffectiveClaim> large_flow_claims = list_large_flow_claims(newer_ranges);
   for (auto claim = claims_.rbegin(); claim != claims_.rend(); ++claim) {
     if (claim->state == ClaimState::kEnded) continue;
     const RangesByHops ranges = subtract_context_ranges(claim->version->ranges, newer_ranges);
@@ -225,6 +259,7 @@ std::vector<EffectiveClaim> ClaimLedger::list_effective_claims() const {
     if (!evicted_ranges_.empty())
       append_claim(subtract_context_ranges(ranges, results.back().ranges), true);
   }
+  std::ranges::move(large_flow_claims, std::back_inserter(results));
   if (!standby_ranges_.empty())
     results.push_back({.ranges = standby_ranges_, .state = ClaimState::kStandby});
   return results;

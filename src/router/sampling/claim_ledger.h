@@ -9,6 +9,7 @@
 #include "common/protocol/claim.h"
 #include "router/sampling/assignment.h"
 #include "router/sampling/range_eviction.h"
+#include "router/sampling/standby_eviction.h"
 
 namespace flowstitch::router {
 
@@ -23,6 +24,8 @@ enum class ClaimState : uint8_t {
   kEnded,
   // No claim yet. Its flows are standby entries until a version grants them.
   kStandby,
+  // No claim. An active version has the range among its large_flow_ranges.
+  kLargeFlows,
 };
 
 // The claim that a version gives a router on its ranges.
@@ -45,6 +48,8 @@ struct EffectiveClaim {
   int64_t deactivation_us = INT64_MAX;
   ClaimState state = ClaimState::kActive;
   bool is_evicted = false;  // Only large flows are admitted.
+
+  bool owns_new_flows() const { return state <= ClaimState::kOptional; }
 };
 
 // Standby ranges that have become a claim of `version`, for the packets from `begin_us` on.
@@ -95,6 +100,10 @@ class ClaimLedger {
   // start_holding to `now_us` in which they had no claim.
   std::map<uint32_t, double> compute_unheld_time_shares(int64_t now_us) const;
 
+  bool has_large_flow_ranges() const;
+  // The newest version at `time_us` if its large_flow_ranges have `position`, else 0.
+  uint32_t find_large_flow_version(EntryPosition position, int64_t time_us) const;
+
   // For the sampler. Their ranges are disjoint, and the first belongs to the newest version.
   std::vector<EffectiveClaim> list_effective_claims() const;
   // For the checkpoint and the manifest. Sets `claims` and `recording_since_us`, and adds this
@@ -111,6 +120,7 @@ class ClaimLedger {
   void add_claim(const RouterVersionPointer& version, int64_t now_us);
   // The ranges of the active and the optional claims.
   RangesByHops unite_admitting_ranges() const;
+  std::vector<EffectiveClaim> list_large_flow_claims(RangesByHops& taken_ranges) const;
   void deactivate_claim(RouterClaim& claim, const RouterClaim& successor, int64_t time_us);
 
   std::vector<RouterClaim> claims_;

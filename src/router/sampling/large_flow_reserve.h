@@ -52,14 +52,19 @@ class LargeFlowReserve {
   }
   // Does the same if that would return false. Otherwise it does nothing, and returns false.
   bool try_skip_bytes(uint32_t byte_count) {
-    if (!is_enabled()) return true;
-    if (unsampled_bytes_ + byte_count > get_sampling_interval()) return false;
-    unsampled_bytes_ += byte_count;
+    return !is_enabled() || try_add_unsampled_bytes(byte_count);
+  }
+  // Like sample_refused_bytes, but also before the reserve is enabled.
+  bool sample_unclaimed_bytes(uint32_t byte_count) {
+    if (share_ == 0 || try_add_unsampled_bytes(byte_count)) return false;
+    unsampled_bytes_ = 0;
     return true;
   }
 
   // The size that a record must exceed to enter.
-  uint64_t get_min_bytes() const { return is_full() ? entries_.front().bytes : min_bytes_; }
+  uint64_t get_min_bytes() const {
+    return is_enabled() && is_full() ? entries_.front().bytes : min_bytes_;
+  }
   bool accepts_record(const FlowTable& table, SlotIndex slot) const {
     return is_enabled() && table.sum_parts(slot).bytes > get_min_bytes();
   }
@@ -85,6 +90,11 @@ class LargeFlowReserve {
     bool operator<(const Entry& other) const { return bytes > other.bytes; }
   };
 
+  bool try_add_unsampled_bytes(uint32_t byte_count) {
+    if (unsampled_bytes_ + byte_count > get_sampling_interval()) return false;
+    unsampled_bytes_ += byte_count;
+    return true;
+  }
   size_t get_count_index(FlowHash hash) const { return hash.position & (hash_counts_.size() - 1); }
   void add_to_hash_count(FlowHash hash, int difference);
 

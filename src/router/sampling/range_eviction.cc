@@ -178,7 +178,10 @@ std::optional<RangeEviction> RangeEvictionPolicy::choose_eviction(
     });
     if (!eviction) eviction = search.find_in_lost_ranges(std::mem_fn(&ReceivedVersion::receipt_us));
   }
-  if (!eviction) eviction = search.find_in_gained_ranges();
+  // Under a lasting overload, the former owners are full too. With standby they erase lost ranges.
+  const bool may_have_former_owner =
+      full_epoch_count_ < kLastingOverloadEpochCount || versions.back().version->grant_from_us == 0;
+  if (!eviction && may_have_former_owner) eviction = search.find_in_gained_ranges();
   if (eviction) last_record_count_ = eviction->slots.size();
   return eviction;
 }

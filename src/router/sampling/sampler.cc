@@ -70,6 +70,8 @@ void Sampler::set_claims(std::vector<EffectiveClaim> claims) {
   for (const EffectiveClaim& claim : claims_) sets.push_back(&claim.ranges);
   selection_ = Selection(sets, contexts_);
   for (EffectiveClaim& claim : claims_) claim.ranges.clear();  // The selection has a copy.
+  has_large_flow_claim_ =
+      std::ranges::count(claims_, ClaimState::kLargeFlows, &EffectiveClaim::state) > 0;
   count_optional_records();
 }
 
@@ -286,7 +288,10 @@ void Sampler::remove_shed_packets() {
     if (shedder_.may_have_record(batch_.parsed[index].key,
                                  hash)) {  // An earlier packet of this batch was admitted.
       selected_.indexes[kept_count++] = index;
-    } else if (!shedder_.try_refuse_packet(batch_.parsed[index], hash)) {
+    } else if ((has_large_flow_claim_ &&
+                find_claim(packet_contexts_[index], hash.position)->state ==
+                    ClaimState::kLargeFlows) ||
+               !shedder_.try_refuse_packet(batch_.parsed[index], hash)) {
       admit_owned_flow(get_counted_packet(index), packet_contexts_[index], hash);
     }
   }
@@ -373,13 +378,13 @@ void Sampler::record_next_key_packets() {
     const EffectiveClaim* present = find_claim(context, hash.position);
     const EffectiveClaim* next =
         find_claim(context, next_hasher_->hash_key(packet.parsed.key).position);
-    if (next == nullptr || (present != nullptr && present->state != ClaimState::kRevoked)) continue;
+    if (next == nullptr || (present != nullptr && present->owns_new_flows())) continue;
     const SlotIndex slot = table_.find_slot(packet.parsed.key, context, hash, kNoSlot);
     const uint32_t version = next->next_key_version;
     if (slot != kNoSlot) {
-      // A revoked claim has counted the packet already.
+      // Any other claim has counted the packet already.
       if (present == nullptr) splitter_.count_packet(table_, slot, packet);
-    } else if (version != 0 && next->state != ClaimState::kRevoked) {
+    } else if (version != 0 && next->owns_new_flows()) {
       admit_flow(packet, context, hash, version, present != nullptr && present->is_evicted);
     }
   }
@@ -394,8 +399,11 @@ inline void Sampler::admit_owned_flow(const CountedPacket& packet, ContextIndex 
                                       FlowHash hash) {
   const EffectiveClaim& claim = claims_[selection_.find_owning_set(context, hash.position)];
   if (claim.state == ClaimState::kStandby) return admit_standby_entry(packet, context, hash);
-  if (claim.state != ClaimState::kRevoked &&
-      admit_flow(packet, context, hash, claim.version, claim.is_evicted)) {
+  if (claim.state == ClaimState::kLargeFlows) {
+    if (shedder_.sample_unclaimed_flow(packet.parsed))
+      insert_offered_flow(packet, context, hash, claim.version);
+  } else if (claim.owns_new_flows() &&
+             admit_flow(packet, context, hash, claim.version, claim.is_evicted)) {
     optional_record_count_ +=
         claim.state == ClaimState::kOptional && !shedder_.is_flood_flow(packet.parsed.key);
   }
@@ -415,12 +423,15 @@ bool Sampler::admit_flow(const CountedPacket& packet, ContextIndex context, Flow
                          uint32_t version, bool is_evicted) {
   const bool is_offered = is_evicted ? shedder_.sample_large_flow(packet.parsed)
                                      : shedder_.offer_packet(packet.parsed, hash);
-  const SlotIndex slot =
-      is_offered ? shedder_.admit_flow(table_, packet.parsed, context, hash, version) : kNoSlot;
-  if (slot == kNoSlot) {
-    shedder_.count_refused_packet(packet.parsed, hash);
-    return false;
-  }
+  if (is_offered && insert_offered_flow(packet, context, hash, version)) return true;
+  shedder_.count_refused_packet(packet.parsed, hash);
+  return false;
+}
+
+inline bool Sampler::insert_offered_flow(const CountedPacket& packet, ContextIndex context,
+                                         FlowHash hash, uint32_t version) {
+  const SlotIndex slot = shedder_.admit_flow(table_, packet.parsed, context, hash, version);
+  if (slot == kNoSlot) return false;
   const bool may_overlap_previous_epoch =
       packet.offset_us <= max_early_offset_us_ &&
       recently_gained_.contains_position(context, hash.position);

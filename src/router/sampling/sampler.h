@@ -104,14 +104,15 @@ class Sampler {
   uint32_t get_standby_count() const { return standby_count_; }
   // Erases the entries without a packet since the grant's beginning, and makes the others records.
   void grant_standby_entries(const StandbyGrant& grant);
-  void erase_standby_entries(const RangesByHops& ranges);
+  // The large ones stay as records if `claims` has a large flow version for their first packet.
+  void erase_standby_entries(const RangesByHops& ranges, const ClaimLedger& claims);
   // Makes the optional records in `standby_ranges` standby entries.
   void convert_optional_records(const RangesByHops& standby_ranges);
   // About a thousand of them. Empty only if there are none.
   std::vector<EntryPosition> sample_standby_entries() const;
   // Must precede the export and the audit list of an epoch. Only start_epoch may change the table
-  // afterwards.
-  void discard_standby_entries();
+  // afterwards. Keeps entries as erase_standby_entries does, but of any size.
+  void discard_standby_entries(const ClaimLedger& claims);
 
   // The next packet of each record in `lost` or `gained` starts a new part.
   void split_at_cutover(const RangesByHops& lost, const RangesByHops& gained);
@@ -177,6 +178,8 @@ class Sampler {
   bool is_record_optional(SlotIndex slot) const;
   // Calls visit(SlotIndex), which may erase the entry.
   void visit_standby_entries(const RangesByHops& ranges, const auto& visit);
+  // Returns false if `slot` remains a standby entry.
+  bool try_record_standby_entry(SlotIndex slot, const ClaimLedger& claims, uint64_t min_bytes);
   // Removes the late and the untracked packets from `batch_`.
   void find_contexts(std::span<const Packet> upcoming_packets);
   // Returns the first index from `index` on whose packet is late or has an unknown context.
@@ -207,6 +210,9 @@ class Sampler {
   void admit_standby_entry(const CountedPacket& packet, ContextIndex context, FlowHash hash);
   bool admit_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash,
                   uint32_t version, bool is_evicted);
+  // Follows Shedder::offer_packet or sample_large_flow.
+  bool insert_offered_flow(const CountedPacket& packet, ContextIndex context, FlowHash hash,
+                           uint32_t version);
 
   FlowHasher hasher_;
   std::optional<FlowHasher> next_hasher_;
@@ -230,6 +236,7 @@ class Sampler {
   std::vector<EffectiveClaim> claims_;
   Selection selection_;  // Its sets are the ranges of `claims_`.
   Selection recently_gained_;
+  bool has_large_flow_claim_ = false;
   uint32_t optional_record_count_ = 0;
   uint32_t standby_count_ = 0;
   FlowTable table_;

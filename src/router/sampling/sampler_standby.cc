@@ -26,14 +26,28 @@ void Sampler::grant_standby_entries(const StandbyGrant& grant) {
   });
 }
 
-void Sampler::erase_standby_entries(const RangesByHops& ranges) {
+bool Sampler::try_record_standby_entry(SlotIndex slot, const ClaimLedger& claims,
+                                       uint64_t min_bytes) {
+  const Counters total = table_.sum_parts(slot);
+  if (total.bytes <= min_bytes) return false;
+  table_.set_version(
+      slot, claims.find_large_flow_version(
+                {contexts_.get_hops(table_.get_context(slot)), table_.get_hash(slot).position},
+                epoch_start_us_ + total.first_us));
+  return !table_.is_standby(slot);
+}
+
+void Sampler::erase_standby_entries(const RangesByHops& ranges, const ClaimLedger& claims) {
   std::vector<SlotIndex> slots;
   visit_standby_entries(ranges, [&](SlotIndex slot) { slots.push_back(slot); });
+  const uint64_t min_bytes =
+      claims.has_large_flow_ranges() ? shedder_.measure_large_flow_bytes(table_) : UINT64_MAX;
   constexpr size_t kPrefetchDistance = 8;
   for (size_t index = 0; index < slots.size(); ++index) {
     const SlotIndex later_slot = slots[std::min(index + kPrefetchDistance, slots.size() - 1)];
     table_.prefetch_index(table_.get_context(later_slot), table_.get_hash(later_slot));
-    table_.erase_record(slots[index]);
+    if (!try_record_standby_entry(slots[index], claims, min_bytes))
+      table_.erase_record(slots[index]);
   }
   standby_count_ -= slots.size();
 }
@@ -63,8 +77,14 @@ std::vector<EntryPosition> Sampler::sample_standby_entries() const {
   return sample;
 }
 
-void Sampler::discard_standby_entries() {
-  if (std::exchange(standby_count_, 0) > 0) table_.free_standby_slots();
+void Sampler::discard_standby_entries(const ClaimLedger& claims) {
+  if (std::exchange(standby_count_, 0) == 0) return;
+  if (claims.has_large_flow_ranges()) {
+    table_.visit_slots([&](SlotIndex slot) {
+      if (table_.is_standby(slot)) try_record_standby_entry(slot, claims, /*min_bytes=*/0);
+    });
+  }
+  table_.free_standby_slots();
 }
 
 }  // namespace flowstitch::router

@@ -69,6 +69,10 @@ class Shedder {
     const FloodStatus* flood = floods_.find_flood(packet.key);
     return get_reserve(flood).sample_refused_bytes(weigh_packet(packet, flood));
   }
+  // The same for a packet in a large flow range, whose table may have room. Floods are left out.
+  bool sample_unclaimed_flow(const ParsedPacket& packet) {
+    return !is_flood_flow(packet.key) && reserve_.sample_unclaimed_bytes(packet.ip_length);
+  }
 
   [[gnu::always_inline]] void prefetch_refusal(FlowHash hash) const {
     if (is_shed(hash)) refused_flows_.prefetch_register(hash.mix_bits(0));

@@ -73,6 +73,7 @@ class RouterTest : public testing::Test, public Transport {
     uint32_t next_key_version = 0;
     int64_t grant_from_ms = 0;
     HashRanges ungranted_ranges;
+    HashRanges large_flow_ranges;
   };
 
   RouterTest() {
@@ -136,6 +137,8 @@ class RouterTest : public testing::Test, public Transport {
       *message.mutable_ranges() = encode_range_table(contexts);
       contexts = {{unpack_hops(0, kTestHops), version.ungranted_ranges}};
       *message.mutable_ungranted_ranges() = encode_range_table(contexts);
+      contexts = {{unpack_hops(0, kTestHops), version.large_flow_ranges}};
+      *message.mutable_large_flow_ranges() = encode_range_table(contexts);
     }
     router_->handle_message(time_ms * kMillisecondUs, {role, 0},
                             make_message(Channel::kControl, assignment));

@@ -230,6 +230,96 @@ TEST_F(StandbyTest, AFullTableErasesTheLostFlowsThatContinueBeforeThoseThatEnded
   EXPECT_TRUE(std::ranges::includes(list_exported_flows(), ended_flows));
 }
 
+TEST_F(StandbyTest, ATableUnderALastingOverloadShedsAtRandomInsteadOfEvictingGainedRanges) {
+  start_recording(250);
+  send_versions(5500, {make_version(2, make_eighths(0, 4))});
+  add_new_flows(6000, kFlowCount, kFlowCount / 2);
+  run_tick(8000);
+  EXPECT_EQ(get_evicted_ranges(epochs_.size() - 1), HashRanges());
+  EXPECT_LT(get_last_manifest().retained_share(), 1);
+}
+
+// The router also has the second quarter as a large flow range.
+class LargeFlowRangeTest : public StandbyTest {
+ protected:
+  static constexpr uint32_t kLargeFlowCount = 40;
+  static constexpr uint64_t kPacketCount = 50;  // Of each large flow.
+  static constexpr uint64_t kPacketLength = 1400;
+
+  void start_recording(uint32_t record_budget) {
+    record_budget_ = record_budget;
+    audit_level_ = 0;
+    start_router(4000, {});
+    Version version = make_version(1, make_eighths(0, 2));
+    version.large_flow_ranges = make_eighths(2, 4);
+    send_versions(4030, {version});
+  }
+
+  void add_large_flows(int64_t time_ms) {
+    for (uint32_t flow = 0; flow < kLargeFlowCount; ++flow) {
+      for (uint64_t index = 0; index < kPacketCount; ++index)
+        source_.traffic.add_packet(time_ms * kMillisecondUs, flow, kPacketLength);
+    }
+  }
+
+  void expect_large_flows(uint64_t min_packet_count) {
+    std::set<FlowKey> large_flows;
+    for (const FlowRecord& record : get_records(epochs_.size() - 1)) {
+      if (record.sum_parts().packets >= min_packet_count) large_flows.insert(record.key);
+    }
+    EXPECT_EQ(large_flows, list_flows(make_eighths(0, 4), kLargeFlowCount));
+    EXPECT_EQ(get_ranges_claimed_at(4100), make_eighths(0, 2));
+    EXPECT_EQ(get_last_manifest().refused_packet_count(), 0);
+    expect_audit_of_exported_flows();
+  }
+};
+
+TEST_F(LargeFlowRangeTest, SamplesLargeFlowsWithoutStandby) {
+  holds_standby_ = false;
+  start_recording(250);
+  add_large_flows(4100);
+  add_new_flows(4200, kLargeFlowCount, kFlowCount - kLargeFlowCount);
+  run_tick(8000);
+  expect_large_flows(kPacketCount - 6);
+  EXPECT_LT(list_exported_flows().size(), list_flows(make_eighths(0, 2)).size() + 20);
+}
+
+TEST_F(LargeFlowRangeTest, KeepsLargeStandbyEntriesWithAllOfTheirPackets) {
+  start_recording(250);
+  add_large_flows(4100);
+  add_new_flows(4200, kLargeFlowCount, kFlowCount - kLargeFlowCount);
+  add_large_flows(4300);
+  run_tick(8000);
+  expect_large_flows(2 * kPacketCount);
+}
+
+TEST_F(LargeFlowRangeTest, ExportsSmallFlowsIfTheTableHasRoom) {
+  start_recording(1000);
+  add_new_flows(4100, 0, kFlowCount);
+  run_tick(8000);
+  EXPECT_EQ(list_exported_flows(1), list_flows(make_eighths(0, 4)));
+  EXPECT_EQ(get_ranges_claimed_at(4100), make_eighths(0, 2));
+}
+
+TEST_F(LargeFlowRangeTest, GrantsNoEntryThatBeganBeforeItsVersion) {
+  StandbyTest::start_recording(1000);
+  Version version = make_version(2, make_eighths(0, 2));
+  version.large_flow_ranges = make_eighths(2, 4);
+  send_versions(6000, {version});
+  run_tick(8000);
+  EXPECT_EQ(list_exported_flows(), list_flows(make_eighths(0, 2)));
+}
+
+TEST_F(LargeFlowRangeTest, ARestartedProcessKeepsTheRanges) {
+  start_recording(1000);
+  run_tick(5000);
+  ++incarnation_;
+  start_router(5500, {});
+  add_large_flows(6000);
+  run_tick(8000);
+  EXPECT_EQ(list_exported_flows(), list_flows(make_eighths(0, 4), kLargeFlowCount));
+}
+
 TEST_F(StandbyTest, ACrashDiscardsStandbyEntriesButNotGrantedOnes) {
   start_recording(1000);
   send_versions(5500, {make_version(2, make_eighths(0, 3))});
