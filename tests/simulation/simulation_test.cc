@@ -59,7 +59,7 @@ TEST_F(SimulationTest, KeepsEveryPromiseUnderRandomFaults) {
   run_seeds(kSeedCount, Profile::kBasic,
             {"gap_OVERFLOW", "gap_CLOCK_ERROR", "failed_upload", "duplicate_record",
              "version_key_rotation", "unavailable_answer", "awaited_credit", "granted_record",
-             "audited_record"});
+             "audited_record", "large_flow_range_record"});
 }
 
 TEST_F(SimulationTest, KeepsEveryPromiseWhileARouterIsCutOffForLong) {
