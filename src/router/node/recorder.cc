@@ -291,7 +291,7 @@ void Recorder::update_checkpoint() {
 }
 
 EpochState Recorder::finish_epoch() {
-  sampler_.discard_standby_entries(claims_);
+  sampler_.discard_standby_entries();
   is_standby_running_ = false;
   EpochState state{
       make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, claims_, hash_key_.id)), files_};
@@ -320,6 +320,7 @@ void Recorder::finish_previous_measurement() {
 }
 
 void Recorder::close_epoch(int64_t now_us) {
+  sampler_.record_large_flow_ranges(claims_);
   range_eviction_policy_.close_epoch(sampler_.get_record_count());
   EpochState closed = finish_epoch();
   ++epoch_;

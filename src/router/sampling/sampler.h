@@ -110,9 +110,11 @@ class Sampler {
   void convert_optional_records(const RangesByHops& standby_ranges);
   // About a thousand of them. Empty only if there are none.
   std::vector<EntryPosition> sample_standby_entries() const;
+  // For the end of an epoch. Keeps entries as erase_standby_entries does, but of any size.
+  void record_large_flow_ranges(const ClaimLedger& claims);
   // Must precede the export and the audit list of an epoch. Only start_epoch may change the table
-  // afterwards. Keeps entries as erase_standby_entries does, but of any size.
-  void discard_standby_entries(const ClaimLedger& claims);
+  // afterwards.
+  void discard_standby_entries();
 
   // The next packet of each record in `lost` or `gained` starts a new part.
   void split_at_cutover(const RangesByHops& lost, const RangesByHops& gained);

@@ -77,14 +77,16 @@ std::vector<EntryPosition> Sampler::sample_standby_entries() const {
   return sample;
 }
 
-void Sampler::discard_standby_entries(const ClaimLedger& claims) {
-  if (std::exchange(standby_count_, 0) == 0) return;
-  if (claims.has_large_flow_ranges()) {
-    table_.visit_slots([&](SlotIndex slot) {
-      if (table_.is_standby(slot)) try_record_standby_entry(slot, claims, /*min_bytes=*/0);
-    });
-  }
-  table_.free_standby_slots();
+void Sampler::record_large_flow_ranges(const ClaimLedger& claims) {
+  if (standby_count_ == 0 || !claims.has_large_flow_ranges()) return;
+  table_.visit_slots([&](SlotIndex slot) {
+    if (table_.is_standby(slot))
+      standby_count_ -= try_record_standby_entry(slot, claims, /*min_bytes=*/0);
+  });
+}
+
+void Sampler::discard_standby_entries() {
+  if (std::exchange(standby_count_, 0) > 0) table_.free_standby_slots();
 }
 
 }  // namespace flowstitch::router
