@@ -153,7 +153,12 @@ interface RevisionStatus {
 }
 
 interface SearchResult {
-  summary: {coverage: Period, row_count?: number, matching_floods?: Floods};
+  summary: {
+    coverage: Period,
+    row_count?: number,
+    matching_floods?: Floods,
+    route_tables?: {epochs_without_table: number},
+  };
   rows: Record<string, FieldValue>[];
 }
 

@@ -2,6 +2,7 @@ import {createStateLink} from './controls.js';
 import {createTable} from './dom.js';
 import {formatCount, formatCoverage, formatDuration, formatLoss, formatTime} from './format.js';
 import {getEmptySearchState} from './search_form.js';
+import {getStates} from './state.js';
 
 /** @type {Record<number, string>} */
 const PROTOCOL_NAMES = {
@@ -24,17 +25,19 @@ const PROTOCOL_NAMES = {
 };
 const TCP_FLAG_LETTERS = [...'FSRPAUEC'];
 
-/** @type {[field: string, heading: string, formatValue: (value: any) => Content][]} */
+/** @typedef {[field: string, heading: string, formatValue: (value: any) => Content]} Column */
+
+/** @type {Column[]} */
 const COLUMNS = [
   ['start_us', 'Start', formatTime],
   ['duration_us', 'Duration', formatDuration],
   ['first_us', 'Start', formatTime],
   ['src_addr', 'Source', createAddressLink],
   ['src_port', 'Source port', String],
-  ['src_as', 'Source AS', String],
+  ...listRouteColumns('src', 'Source'),
   ['dst_addr', 'Destination', createAddressLink],
   ['dst_port', 'Destination port', String],
-  ['dst_as', 'Destination AS', String],
+  ...listRouteColumns('dst', 'Destination'),
   ['protocol', 'Protocol', formatProtocol],
   ['tcp_flags', 'Flags', formatTcpFlags],
   ['ingress_router', 'Ingress router', String],
@@ -66,6 +69,31 @@ export function createResultTable(rows) {
   const numberColumns =
       columns.flatMap(([, , formatValue], index) => formatValue === formatCount ? [index] : []);
   return createTable(columns.map(([, heading]) => heading), cells, numberColumns);
+}
+
+/**
+ * Each value links to the flows that have it.
+ * @param {string} end
+ * @param {string} heading
+ * @returns {Column[]}
+ */
+function listRouteColumns(end, heading) {
+  const names = Object.entries({
+    'as': 'AS',
+    'neighbor-as': 'neighbor AS',
+    'prefix': 'prefix',
+    'as-path': 'AS path',
+    'communities': 'communities',
+  });
+  return names.map(([test, name]) => {
+    const createLink = (/** @type {string|number} */ value) => {
+      if (value === '') return 'none';
+      const filter = `${end} ${test} ${JSON.stringify(value)}`;
+      const files = getStates('as_table', 'as_table_key');
+      return createStateLink(String(value), {...getEmptySearchState(), ...files, filter});
+    };
+    return [`${end}_${test.replace('-', '_')}`, `${heading} ${name}`, createLink];
+  });
 }
 
 /** @param {string} address An address or a prefix. */

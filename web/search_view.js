@@ -56,6 +56,12 @@ function createSearchResult({request, result}) {
   const summary = createNote(
       `${formatTimeRange(coverage)}. ${describeCoverage(coverage, rowCount)}` +
       describeFloods(result.summary.matching_floods));
+  const routeGapCount = result.summary.route_tables?.epochs_without_table;
+  if (routeGapCount) {
+    const text = `No route table applies in ${routeGapCount} of these epochs, so their ` +
+        'flows have no BGP values and pass no BGP test.';
+    summary.append(' ', createElement('b', 'danger', text));
+  }
   if (rowCount === 0 && coverage.reported_epoch_count === 0) return [summary];
   if (!coverage.is_final) {
     summary.append(

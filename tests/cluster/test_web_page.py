@@ -10,6 +10,7 @@ from urllib.parse import parse_qsl, urlencode
 import pytest
 from browser import PAGE_TIMEOUT_SECONDS, start_browser
 from cluster_support import wait_until
+from mrt_dumps import encode_dump, make_route, parse_prefix
 from restarted_router import EDGE_ROUTERS, RESTARTED_ROUTER, run_restart_scenario
 from selenium.webdriver import ActionChains, Keys
 
@@ -28,6 +29,9 @@ def cluster(tmp_path_factory):
             f"customer,prefix,from\n{CUSTOMER},0.0.0.0/0,{start}\nCafé,::/0,{start}\n"
         )
         running_cluster.run_client("billing", "register", table_path)
+        routes = {parse_prefix(prefix): make_route(64500) for prefix in ("0.0.0.0/0", "::/0")}
+        (directory / "rib").write_bytes(encode_dump(start, routes))
+        running_cluster.run_client("routes", "import", directory / "rib")
         yield running_cluster
 
 

@@ -1,1 +1,1 @@
-add_module(MODULES client/api common/formats PACKAGES absl_strings absl_time)
+add_module(MODULES client/api client/console common/formats common/rows PACKAGES absl_strings absl_time)

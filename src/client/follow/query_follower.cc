@@ -4,14 +4,18 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <nlohmann/json.hpp>
 #include <utility>
 
+#include "client/api/query_client.h"
+#include "client/console/query_text.h"
 #include "client/follow/output_file.h"
 #include "client/follow/row_changes.h"
 #include "client/follow/stop_signal.h"
 #include "common/base/log.h"
 #include "common/formats/text.h"
 #include "common/protocol/object.h"
+#include "common/rows/field.h"
 
 namespace flowstitch::client {
 namespace {
@@ -24,6 +28,11 @@ std::string list_follow_fields(const ApiRequest& request) {
   if (lists.empty()) {
     lists = {"tcp_flags,first_us,last_us,router"};
     if (request.parameters.contains("as_table_bytes")) lists.emplace_back("src_as,dst_as");
+    for (const Field field : kSourceRouteFields) {
+      if (!request.get_flag("bgp")) break;
+      lists.emplace_back(get_field_name(field));
+      lists.emplace_back(get_field_name(get_destination_field(field)));
+    }
   }
   std::vector<std::string> fields(kLeadingFollowFields.begin(), kLeadingFollowFields.end());
   for (const std::string& list : lists) {
@@ -73,15 +82,19 @@ void follow_query(const ApiClient& client, ApiRequest request, const FollowOptio
   const auto print_header = [&] {
     if (!header.empty() && !std::exchange(has_header, true)) output.append_bytes(header);
   };
+  std::optional<FollowState> state;
   const auto fetch_rows = [&](Epoch epoch) {
     set_epoch_range(request, {epoch, epoch});
-    std::string result = client.fetch(request);
+    std::string result;
+    const std::string summary =
+        stream_query(client, request, [&](std::string_view bytes) { result += bytes; });
+    const std::string gaps = describe_route_gaps(nlohmann::json::parse(summary));
+    if (state && !gaps.empty()) log_warning("{}", gaps);
     std::string_view rows = result;
     const std::string_view line = format == "jsonl" ? "" : take_line(rows);
     if (!line.empty()) header = prepend_change(format, "change", line);
     return result.erase(0, result.size() - rows.size());
   };
-  std::optional<FollowState> state;
   const auto print_changes = [&](const EpochRevision& epoch) {
     const std::string rows = fetch_rows(epoch.epoch);
     print_header();

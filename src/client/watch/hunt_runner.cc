@@ -3,6 +3,7 @@
 #include <filesystem>
 #include <unordered_set>
 
+#include "client/console/query_text.h"
 #include "common/address_list/address_notation.h"
 #include "common/api/json_text.h"
 #include "common/base/file.h"
@@ -25,6 +26,9 @@ void add_hunt_alerts(const HuntRule& rule, Alert answer, const EpochRange& range
                                      {"end_us", (epochs.last + 1) * epoch_us}});
   };
   if (answer.contains("error")) return add_alert("error", range).update(answer);
+  if (const std::string gaps = describe_route_gaps(answer); !gaps.empty()) {
+    add_alert("error", range)["error"] = gaps;
+  }
   for (Alert& hit : answer.at("hits")) {
     Alert& alert = add_alert("hit", {hit.at("epoch"), hit.at("epoch")});
     if (rule.list) {

@@ -17,6 +17,7 @@
 #include "collector/index/index_steps.h"
 #include "collector/merge/overlay_step.h"
 #include "collector/node/misdated_queries.h"
+#include "collector/node/route_tables.h"
 #include "collector/query/query_routes.h"
 #include "collector/query/route_rollup.h"
 #include "collector/top/top_routes.h"
@@ -84,6 +85,7 @@ class CollectorApi final : public ApiServices {
                  std::bind_front(&NodeRuntime::get_time_us, &environment.runtime),
                  std::bind_front(&PeerClients::call_shard, &peers_),
                  std::bind_front(&PeerClients::fetch_from_peer_replica, &peers_)},
+        route_tables_(context_, environment.runtime),
         retention_monitor_(context_),
         reports_(make_coverage_config(deployment_, context_.get_local_shard()), store_,
                  history_builder_, context_.get_time_us),
@@ -158,6 +160,7 @@ class CollectorApi final : public ApiServices {
         make_top_routes(deployment_, environment.top_subscriber, context_.get_time_us),
         make_revision_routes(context_, environment.revisions),
         make_shard_announcement_routes(context_),
+        route_tables_.make_routes(),
         make_coverage_peer_routes(context_, merge_service_, periods_),
         misdated_queries_.take_flagged_requests(
             make_query_routes(context_, coverage_, merge_service_)),
@@ -178,6 +181,7 @@ class CollectorApi final : public ApiServices {
   PeerClients peers_;
   HistoryBuilder history_builder_;
   ApiContext context_;
+  RouteTables route_tables_;
   RetentionMonitor retention_monitor_;
   ReportService reports_;
   MergeService merge_service_;

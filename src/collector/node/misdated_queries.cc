@@ -9,8 +9,14 @@
 namespace flowstitch::collector {
 
 MisdatedQueries::MisdatedQueries(const ApiContext& context, ObjectStore& misdated_store)
-    : context_{context.deployment,      context.collector_index, misdated_store,
-               context.history_builder, context.get_time_us,     context.call_shard},
+    : context_{context.deployment,
+               context.collector_index,
+               misdated_store,
+               context.history_builder,
+               context.get_time_us,
+               context.call_shard,
+               context.fetch_from_peer_replica,
+               context.routes},
       merge_service_(context.deployment.timing, misdated_store, context.history_builder) {}
 
 ApiRoutes MisdatedQueries::take_flagged_requests(ApiRoutes routes) {

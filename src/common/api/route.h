@@ -52,6 +52,7 @@ struct ApiRequest {
   std::string path;
   std::multimap<std::string, std::string> parameters;  // From the query string, decoded.
   std::string body;
+  size_t max_body_bytes = kMaxRequestBodyBytes;  // That of the route.
   // Client only: the caller repeats an interrupted stream, so it fails if its collector is paused.
   bool is_resumable = false;
   // The server requests a stop when the client disconnects, and ApiClient then ends the request.
@@ -104,6 +105,7 @@ struct ApiRoute {
   std::vector<std::string> response_types = {"application/json"};
   std::string body_description;  // Empty if the request has no body.
   std::string body_type = "application/json";
+  size_t max_body_bytes = kMaxRequestBodyBytes;
   bool is_public = false;  // Needs no token, and ignores unknown parameters.
   // Few bulk requests run at once, so that they cannot occupy the threads that serve reports.
   bool is_bulk = false;

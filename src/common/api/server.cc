@@ -53,16 +53,18 @@ std::optional<ApiResponse> find_refusal(const ApiRoute& route, Permission permis
     return make_error_response(kHttpLengthRequired,
                                "the body needs a Content-Length and no encoding");
   }
-  if (*exchange.get_content_length() > kMaxRequestBodyBytes) {
+  if (*exchange.get_content_length() > route.max_body_bytes) {
     return make_error_response(kHttpContentTooLarge,
-                               fmt::format("the body exceeds {} bytes", kMaxRequestBodyBytes));
+                               fmt::format("the body exceeds {} bytes", route.max_body_bytes));
   }
   return std::nullopt;
 }
 
 ApiRequest read_request(const ApiRoute& route, HttpExchange& exchange) {
-  ApiRequest request{
-      .method = route.method, .path = route.path, .cancellation = exchange.get_cancellation()};
+  ApiRequest request{.method = route.method,
+                     .path = route.path,
+                     .max_body_bytes = route.max_body_bytes,
+                     .cancellation = exchange.get_cancellation()};
   if (route.is_public) return request;
   request.confirm_connection = std::bind_front(&HttpExchange::confirm_connection, &exchange);
   request.request_id = exchange.get_header(kRequestIdHeader);

@@ -198,9 +198,9 @@ ApiClient::ApiClient(const std::vector<Address>& addresses, const std::string& a
       stall_timeout_us_(stall_timeout_us) {}
 
 void ApiClient::stream(const ApiRequest& request, const ByteSink& sink) const {
-  if (request.body.size() > kMaxRequestBodyBytes) {
+  if (request.body.size() > request.max_body_bytes) {
     throw InputError("the request has {} bytes, and the limit is {}", request.body.size(),
-                     kMaxRequestBodyBytes);
+                     request.max_body_bytes);
   }
   bool has_received_bytes = false;
   const ByteSink tracking_sink = [&](std::string_view bytes) {

@@ -13,6 +13,7 @@
 namespace flowstitch {
 
 inline constexpr const char* kRouteTablesPath = "/v1/route-tables";
+inline constexpr const char* kRouteRemovalPath = "/v1/route-tables/remove";
 inline constexpr uint32_t kRouteFormatVersion = 1;
 inline constexpr size_t kMaxRouteCount = 4'000'000;
 inline constexpr size_t kMaxEncodedRouteTableBytes = size_t{60} << 20;

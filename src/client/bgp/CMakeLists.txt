@@ -1,0 +1,1 @@
+add_module(MODULES common/address_list common/bgp PACKAGES absl_strings)
