@@ -1,2 +1,2 @@
-add_module(MODULES common/protocol controller/config PACKAGES absl_btree absl_flat_hash_map
+add_module(MODULES common/protocol controller/config PACKAGES absl_btree absl_node_hash_map
            TEST_LIBRARIES control_model)

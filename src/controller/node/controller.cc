@@ -182,7 +182,7 @@ void Controller::start_planning(int64_t now_us) {
         proposal && proposal->request.needs_version ? solver_.run_urgent_task(update_plan)
                                                     : update_plan();
         if (!result->tables && !result->has_deferred_search && !has_newer_routes_) {
-          replanner_.maintain_model(now_us);
+          replanner_.maintain_model(now_us, [this] { return has_newer_routes_.load(); });
         }
       },
       [this, proposal, result, term = leader_ ? leader_->get_term() : 0](int64_t end_us) {

@@ -107,7 +107,8 @@ Replanner::Replanner(const ControllerConfig& config, DeadlineFactory start_deadl
       start_deadline_(std::move(start_deadline)),
       planner_(config.planner, config.get_router_count(), config.edge_routers, config.demands),
       estimator_(config.timing, config.get_router_count(), !config.demands.empty()),
-      held_ranges_(config.get_router_count()),
+      held_ranges_(config.get_router_count(),
+ {static_cast<size_t>(std::max(config.planner.thread_count, 1))}),
       schedule_(config.timing),
       topology_(config.topology) {
   for (const uint32_t budget : config.record_budgets) tables_.push_back({.record_budget = budget});
@@ -142,13 +143,13 @@ void Replanner::forget_former_paths(int64_t now_us) {
 
 void Replanner::change_routes(int64_t now_us, const RoutesPointer& routes) {
   const bool is_first = routes_ == nullptr;
-  std::optional<ContextGraph> former_graph;
+  std::shared_ptr<const ContextGraph> former_graph;
   if (is_first || !is_next_event(routes_->update, routes->update) ||
       former_paths_.get_change_count() >= kMaxFormerChangeCount) {
     routes_known_since_us_ = now_us + config_.timing.get_guard_us();
     former_paths_ = {};
   } else if (config_.uses_standby && !config_.planner.allow_overlap) {
-    former_graph = planner_.get_graph();
+    former_graph = planner_.share_graph();
   }
   routes_ = routes;
   is_target_outdated_ = true;
@@ -250,14 +251,14 @@ SolveRequest Replanner::make_solve_request(const PlanRequest& request, const Con
 }
 
 // A link event shifts the estimates by the traffic matrix, and must not wait for a fit.
-void Replanner::maintain_model(int64_t now_us) {
+void Replanner::maintain_model(int64_t now_us, const DeadlineCheck& has_newer_routes) {
   if (!traffic_start_us_ || !knows_loads(now_us) ||
       !has_elapsed(now_us, last_fit_us_, config_.timing.epoch_us / kFitsPerEpoch)) {
     return;
   }
   last_fit_us_ = now_us;
   planner_.fit_traffic(list_loads(estimator_.list_traffic()));
-  planner_.prepare_search();
+  planner_.prepare_search(has_newer_routes);
 }
 
 // A new leader takes what the plan was chosen for from its version, and so searches no sooner than
@@ -434,10 +435,12 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, ControlInput& inpu
 
   const DeadlineCheck is_preempted =
       may_yield && needs_search ? request.has_newer_routes : DeadlineCheck();
+  input.is_preempted = is_preempted;
   PlanImprovement improvement =
       needs_search
           ? planner_.improve_plan(input, [&] { return start_stage(is_decision_due, is_preempted); })
           : PlanImprovement{planner_.remove_overlaps(input), current};
+  input.is_preempted = {};
   current = improvement.current;
   if (needs_search) last_fit_us_ = request.now_us;
   if (is_preempted && is_preempted()) return {.evaluation = std::move(current.evaluation)};
@@ -471,7 +474,7 @@ PlanResult Replanner::choose_plan(const PlanRequest& request, ControlInput& inpu
   return result;
 }
 
-PlanResult Replanner::make_result(const AssessedPlan& plan, VersionCause cause) const {
+PlanResult Replanner::make_result(const AssessedPlan& plan, VersionCause cause) {
   CHECK_INVARIANT(!plan.assessment.needs_repair,
                   "the ranges of a plan with cause {} overlap on a planned path",
                   get_cause_name(cause));
@@ -482,8 +485,8 @@ PlanResult Replanner::make_result(const AssessedPlan& plan, VersionCause cause) 
   return result;
 }
 
-void Replanner::set_tables(const RangeAssignment& assignment, PlanResult& result) const {
-  pb::RangeTables tables = encode_assignment(assignment, config_.get_router_count());
+void Replanner::set_tables(const RangeAssignment& assignment, PlanResult& result) {
+  pb::RangeTables tables = encode_assignment(assignment, config_.get_router_count(), planner_.get_graph().get_threads());
   if (fences_) {
     fences_->add_former_tables(assignment, tables);
     result.unreplaced_routers =
@@ -492,7 +495,7 @@ void Replanner::set_tables(const RangeAssignment& assignment, PlanResult& result
   *tables.mutable_routes() = routes_->update;
   result.earliest_grant_us = routes_known_since_us_;
   const RangeAssignment overlaps =
-      former_paths_.find_overlaps(assignment, planner_.get_graph().get_threads());
+      former_paths_.find_overlaps(planner_.get_graph(), planner_.index_plan(assignment));
   if (!overlaps.empty()) {
     *tables.mutable_ungranted_tables() =
         std::move(*encode_assignment(overlaps, config_.get_router_count()).mutable_routers());

@@ -78,7 +78,7 @@ class Replanner {
                         std::span<const LoadSample> samples);
 
   // Both need an earlier call of add_observations(). Call the first when nothing is urgent.
-  void maintain_model(int64_t now_us);
+  void maintain_model(int64_t now_us, const DeadlineCheck& has_newer_routes = {});
   PlanResult update_plan(const PlanRequest& request);
 
  private:
@@ -102,8 +102,8 @@ class Replanner {
   bool may_defer_search(int64_t now_us, bool is_due);
   bool knows_loads(int64_t now_us) const;
   PlanResult choose_plan(const PlanRequest& request, ControlInput& input, bool is_decision_due);
-  PlanResult make_result(const AssessedPlan& plan, VersionCause cause) const;
-  void set_tables(const RangeAssignment& assignment, PlanResult& result) const;
+  PlanResult make_result(const AssessedPlan& plan, VersionCause cause);
+  void set_tables(const RangeAssignment& assignment, PlanResult& result);
   DeadlineCheck start_deadline(int64_t duration_us) const;
   DeadlineCheck start_stage(bool is_decision, const DeadlineCheck& is_preempted) const;
 

@@ -156,7 +156,9 @@ ConflictFinder::ConflictFinder(const ContextGraph& graph)
     : graph_(graph),
       downstream_(graph, &ContextArc::tail, &ContextArc::head),
       upstream_(graph, &ContextArc::head, &ContextArc::tail) {
-  const std::vector<RouterId>& targets = graph.get_endpoints().edge_routers;
+  std::vector<RouterId> targets;  // Neighbors share a block, so its walk visits few contexts.
+  for (const PathGroup& group : graph.get_path_groups())
+    targets.insert(targets.end(), group.targets.begin(), group.targets.end());
   const size_t block_count = (targets.size() + kWordBitCount - 1) / kWordBitCount;
   downstream_.target_sets.resize(block_count);
   upstream_.target_sets.resize(block_count);
@@ -164,7 +166,7 @@ ConflictFinder::ConflictFinder(const ContextGraph& graph)
     std::vector<uint64_t> sets(graph.get_routed_count());
     const size_t first = block * kWordBitCount;
     for (size_t bit = 0; bit < std::min(kWordBitCount, targets.size() - first); ++bit) {
-      for (const ContextId id : graph.get_contexts_toward(targets[first + bit])) {
+      for (const ContextId id : graph.list_contexts_toward(targets[first + bit])) {
         sets[id] |= uint64_t{1} << bit;
       }
     }

@@ -5,12 +5,12 @@
 
 #include "common/base/error.h"
 #include "controller/planner/parallel_passes.h"
+#include "controller/planner/path_tracer.h"
 
 namespace flowstitch::controller {
 namespace {
 
 constexpr uint16_t kNoPort = UINT16_MAX;
-constexpr VertexId kNoVertex = UINT32_MAX;
 // The next hops of the ports that follow a router's links.
 constexpr std::array<RouterId, 2> kExitHops = {kDiscardHop, kNoRouter};
 
@@ -36,33 +36,34 @@ ContextGraph::ContextGraph(const Topology& topology, const Routing& routing,
                            PathEndpoints endpoints, size_t thread_count)
     : router_count_(topology.get_router_count()),
       links_(topology.links),
+      routing_(routing),
       endpoints_(std::move(endpoints)),
-      contexts_by_target_(router_count_) {
+      target_indexes_(router_count_) {
   index_links();
-  group_targets(thread_count);
-  const auto trace_group = [&](std::span<const RouterId> targets) {
-    std::vector<uint8_t> is_routed(sorted_ids_.size());
-    std::vector<uint32_t> indexes;
-    for (const RouterId target : targets) {
-      trace_routes(routing, target, indexes);
-      for (const uint32_t index : indexes) is_routed[index] = 1;
-      contexts_by_target_[target].assign(indexes.rbegin(), indexes.rend());
-    }
-    return is_routed;
-  };
-  number_contexts(combine_parts(threads_, map_target_groups(*this, trace_group), std::bit_or()));
+  const auto groups = group_targets(routing, endpoints_.edge_routers, links_.size());
+  threads_.thread_count = std::clamp<size_t>(thread_count, 1, groups.size());
+  path_groups_.resize(groups.size());
+  std::vector<std::vector<uint8_t>> routed_flags(groups.size());
+  run_pooled_tasks(groups.size(), threads_, [&](size_t group, size_t) {
+    path_groups_[group] = PathTracer::trace_paths(*this, groups[group]);
+    routed_flags[group].resize(sorted_ids_.size());
+    for (const PathStep& step : path_groups_[group].steps) routed_flags[group][step.id] = 1;
+    for (size_t index = 0; index < groups[group].size(); ++index)
+      target_indexes_[groups[group][index]] = {group, index};
+  });
+  number_contexts(combine_parts(threads_, std::move(routed_flags), std::bit_or()));
 }
 
-void ContextGraph::group_targets(size_t thread_count) {
-  constexpr size_t kMaxGroupCount = 8;
-  constexpr size_t kMinLinkVisitsPerGroup = 20'000;
-  const std::vector<RouterId>& targets = endpoints_.edge_routers;
-  target_groups_.resize(std::clamp<size_t>(targets.size() * links_.size() / kMinLinkVisitsPerGroup,
-                                           1, kMaxGroupCount));
-  for (size_t index = 0; index < targets.size(); ++index) {
-    target_groups_[index % target_groups_.size()].push_back(targets[index]);
+std::vector<ContextId> ContextGraph::list_contexts_toward(RouterId target) const {
+  const auto [group_index, index] = target_indexes_[target];
+  const PathGroup& group = path_groups_[group_index];
+  const std::span<const PathNode> nodes = group.get_nodes_toward(index);
+  std::vector<ContextId> ids;
+  ids.reserve(4 * nodes.size());
+  for (auto node = nodes.rbegin(); node != nodes.rend(); ++node) {
+    for (const PathStep& step : group.get_steps_to(*node)) ids.push_back(step.id);
   }
-  threads_.thread_count = std::clamp<size_t>(thread_count, 1, target_groups_.size());
+  return ids;
 }
 
 void ContextGraph::index_links() {
@@ -87,37 +88,6 @@ void ContextGraph::index_links() {
   sorted_ids_.resize(context_count);
 }
 
-void ContextGraph::trace_routes(const Routing& routing, RouterId target,
-                                std::vector<uint32_t>& indexes) const {
-  // Per router, a linked list of the vertices through which traffic for `target` arrives.
-  std::vector<VertexId> first_arrivals(router_count_, kNoVertex);
-  std::vector<VertexId> next_arrivals(links_.size() + router_count_, kNoVertex);
-  for (const RouterId source : endpoints_.edge_routers) {
-    first_arrivals[source] = get_ingress_vertex(source);
-  }
-  if (!std::ranges::binary_search(endpoints_.local_routers, target)) {
-    first_arrivals[target] = kNoVertex;
-  }
-  indexes.clear();
-  std::vector<uint32_t> ports;
-  const std::span<const RouterId> routers = routing.get_routers_by_distance(target);
-  for (size_t rank = routers.size(); rank-- > 0;) {
-    const RouterId router = routers[rank];
-    if (first_arrivals[router] == kNoVertex) continue;
-    ports.clear();
-    if (router == target) ports.push_back(get_exit_port(router, kNoRouter));
-    for (const RouterId next_hop : routing.get_next_hops(router, target)) {
-      ports.push_back(get_port(router, next_hop));
-      const VertexId head = first_links_[router] + ports.back();
-      next_arrivals[head] = first_arrivals[next_hop];
-      first_arrivals[next_hop] = head;
-    }
-    for (VertexId tail = first_arrivals[router]; tail != kNoVertex; tail = next_arrivals[tail]) {
-      for (const uint32_t port : ports) indexes.push_back(first_sorted_indexes_[tail] + port);
-    }
-  }
-}
-
 void ContextGraph::number_contexts(std::span<const uint8_t> is_routed) {
   routed_count_ = std::ranges::count(is_routed, 1);
   contexts_.resize(sorted_ids_.size());
@@ -126,6 +96,7 @@ void ContextGraph::number_contexts(std::span<const uint8_t> is_routed) {
   ContextId next_spare_id = routed_count_;
   for (RouterId router = 0; router < router_count_; ++router) {
     first_routed_ids_.push_back(next_routed_id);
+    first_spare_ids_.push_back(next_spare_id);
     for (const VertexId tail : incoming_vertices_[router]) {
       const RouterId previous = tail < links_.size() ? links_[tail].source : kNoRouter;
       for (uint32_t port = 0; port < get_degree(router) + kExitHops.size(); ++port) {
@@ -141,8 +112,9 @@ void ContextGraph::number_contexts(std::span<const uint8_t> is_routed) {
     }
   }
   first_routed_ids_.push_back(next_routed_id);
-  run_pooled_tasks(router_count_, threads_, [&](size_t target, size_t) {
-    for (uint32_t& index : contexts_by_target_[target]) index = sorted_ids_[index];
+  first_spare_ids_.push_back(next_spare_id);
+  run_pooled_tasks(path_groups_.size(), threads_, [&](size_t group, size_t) {
+    for (PathStep& step : path_groups_[group].steps) step.id = sorted_ids_[step.id];
   });
 }
 

@@ -10,10 +10,10 @@
 #include "common/base/context.h"
 #include "common/base/parallel.h"
 #include "common/topology/routing.h"
+#include "controller/planner/path_group.h"
 
 namespace flowstitch::controller {
 
-using ContextId = uint32_t;
 using VertexId = uint32_t;
 
 inline constexpr ContextId kNoContext = UINT32_MAX;
@@ -53,8 +53,9 @@ class ContextGraph {
 
   // For passes over this graph. A small graph has one thread, because starting more takes longer.
   const ThreadOptions& get_threads() const { return threads_; }
-  // A partition of the edge routers that does not depend on the thread count. Not empty.
-  const std::vector<std::vector<RouterId>>& get_target_groups() const { return target_groups_; }
+  // Each edge router is a target of one group, whatever the thread count. Not empty.
+  const std::vector<PathGroup>& get_path_groups() const { return path_groups_; }
+  const Routing& get_routing() const { return routing_; }
 
   VertexId get_ingress_vertex(RouterId router) const { return links_.size() + router; }
   VertexId get_egress_vertex(RouterId router) const {
@@ -70,22 +71,24 @@ class ContextGraph {
     return {first_routed_ids_[router], first_routed_ids_[router + 1]};
   }
 
+  // The same for its spare contexts.
+  std::pair<ContextId, ContextId> get_spare_interval(size_t router) const {
+    return {first_spare_ids_[router], first_spare_ids_[router + 1]};
+  }
+
   // All contexts, ascending by Context::pack().
   std::span<const ContextId> get_sorted_ids() const { return sorted_ids_; }
   // Returns kNoContext if the topology lacks a router or link of `context`.
   ContextId find_context(const Context& context) const;
 
   // The contexts on all paths to the edge router `target`. Each context precedes those upstream
-  // of it, and contexts with the same tail are adjacent.
-  std::span<const ContextId> get_contexts_toward(RouterId target) const {
-    return contexts_by_target_[target];
-  }
+  // of it. Only for results per target: a pass over the path groups has far fewer steps.
+  std::vector<ContextId> list_contexts_toward(RouterId target) const;
 
  private:
+  friend class PathTracer;
+
   void index_links();
-  void group_targets(size_t thread_count);
-  // Sets `indexes`, which refer to sorted_ids_, in the reverse order of get_contexts_toward.
-  void trace_routes(const Routing& routing, RouterId target, std::vector<uint32_t>& indexes) const;
   void number_contexts(std::span<const uint8_t> is_routed);
   uint32_t get_degree(RouterId router) const {
     return first_links_[router + 1] - first_links_[router];
@@ -99,6 +102,7 @@ class ContextGraph {
 
   size_t router_count_;
   std::vector<Link> links_;
+  Routing routing_;
   PathEndpoints endpoints_;
   std::vector<VertexId> first_links_;  // By source router.
   std::vector<uint16_t> ports_;        // By router pair: index among the source's links.
@@ -109,9 +113,10 @@ class ContextGraph {
   std::vector<ContextArc> arcs_;
   size_t routed_count_ = 0;
   std::vector<ContextId> first_routed_ids_;  // By router.
+  std::vector<ContextId> first_spare_ids_;   // By router.
   ThreadOptions threads_;
-  std::vector<std::vector<RouterId>> target_groups_;
-  std::vector<std::vector<ContextId>> contexts_by_target_;
+  std::vector<PathGroup> path_groups_;
+  std::vector<std::pair<uint16_t, uint16_t>> target_indexes_;  // By router: a group, and its index.
 };
 
 }  // namespace flowstitch::controller

@@ -3,28 +3,28 @@
 #include <algorithm>
 #include <numeric>
 
-#include "common/base/hash_ranges.h"
 #include "controller/planner/cuts.h"
 #include "controller/planner/evaluation.h"
 #include "controller/planner/overlap.h"
+#include "controller/planner/parallel_passes.h"
 #include "controller/planner/path_coverage.h"
 
 namespace flowstitch::controller {
 
 ControlObjective::ControlObjective(const PlanningProblem& problem, const Forecast& forecast,
-                                   const RangeAssignment& held,
+                                   const IndexedRanges& held,
                                    std::span<const double> model_counts, const PathSample& paths)
     : problem_(problem),
       forecast_(forecast),
       model_counts_(model_counts),
       paths_(paths),
       costs_(make_forecast_cost_model(problem, forecast)),
-      held_ranges_(index_ranges(problem.graph, held)),
-      active_masks_(round_to_slices(held_ranges_, problem.graph.get_threads())),
+      held_(held),
       unplanned_flow_share_(forecast.rerouted_flow_share) {
-  for (const auto& [context, flow_count] : problem.input.loads) {
-    if (context.previous == kNoRouter || problem.graph.find_context(context) < model_counts.size())
-      continue;
+  for (size_t index = 0; index < problem.load_ids.size(); ++index) {
+    if (problem.load_ids[index] < model_counts.size()) continue;
+    const auto& [context, flow_count] = problem.input.loads[index];
+    if (context.previous == kNoRouter) continue;
     unplanned_flow_share_ += flow_count / std::max(problem.total_flow_count, 1.0);
   }
   for (ContextId id = 0; id < model_counts.size(); ++id) {
@@ -68,59 +68,82 @@ bool ControlObjective::is_exempt(ContextId id) const {
          problem_.get_mode(id) == RouterMode::kExcluded;
 }
 
-std::vector<double> ControlObjective::deduct_shedding(
-    const Widths& widths, std::span<const double> offered_counts) const {
-  std::vector<double> recorded = widths.additive;
-  for (ContextId id = 0; id < recorded.size(); ++id) {
-    const RouterId router = problem_.graph.get_router(id);
-    const double budget = problem_.input.routers[router].record_budget;
-    if (is_exempt(id)) {
-      recorded[id] = 1;
-    } else if (offered_counts[router] > budget) {
-      recorded[id] -= widths.owned[id] * (1 - budget / offered_counts[router]);
-    }
-  }
-  return recorded;
+double ControlObjective::deduct_shedding(const Widths& widths, ContextId id,
+                                         double offered_count) const {
+  if (is_exempt(id)) return 1;
+  const double budget = problem_.input.routers[problem_.graph.get_router(id)].record_budget;
+  const double shed_share = offered_count > budget ? 1 - budget / offered_count : 0;
+  return widths.additive[id] - widths.owned[id] * shed_share;
 }
 
-ControlObjective::Widths ControlObjective::measure_widths(const RangesByContext& ranges,
+ControlObjective::Widths ControlObjective::measure_widths(const IndexedRanges& ranges,
                                                           bool is_overlapping) const {
-  const std::vector<double> owned = compute_widths(problem_.graph, ranges);
-  AdditiveWidths additive =
-      is_overlapping ? compute_additive_widths(problem_.graph, ranges) : AdditiveWidths{owned};
+  const std::span owned = ranges.get_widths().first(problem_.graph.get_routed_count());
+  AdditiveWidths additive = is_overlapping
+                                ? compute_additive_widths(problem_.graph, ranges.get_ranges())
+                                : AdditiveWidths{{owned.begin(), owned.end()}};
   const double owned_count = std::transform_reduce(model_counts_.begin(), model_counts_.end(),
                                                    additive.widths.begin(), 0.0);
   double gap_share = (flow_count_ - owned_count) / std::max(flow_count_, 1.0);
   if (!additive.is_exact && !paths_.planned_paths.empty()) {
-    gap_share = std::min(
-        gap_share, compute_uncovered_share(paths_.planned_paths,
-                                           round_to_slices(ranges, problem_.graph.get_threads())));
+    gap_share =
+        std::min(gap_share, compute_uncovered_share(paths_.planned_paths, ranges.get_masks()));
   }
   return {owned, std::move(additive.widths), gap_share};
 }
 
-std::vector<double> ControlObjective::sum_steady_loads(const RangesByContext& ranges) const {
+std::vector<double> ControlObjective::sum_steady_loads(const IndexedRanges& ranges) const {
   std::vector<double> loads(problem_.graph.get_router_count());
-  for (const auto& [context, flow_count] : problem_.input.loads) {
-    const ContextId id = problem_.graph.find_context(context);
-    if (id != kNoContext) loads[context.router] += flow_count * compute_hash_share(ranges[id]);
+  for (size_t index = 0; index < problem_.load_ids.size(); ++index) {
+    const ContextId id = problem_.load_ids[index];
+    const auto& [context, flow_count] = problem_.input.loads[index];
+    if (id != kNoContext) loads[context.router] += flow_count * ranges.get_widths()[id];
   }
   return loads;
+}
+
+ControlObjective::RouterTerms ControlObjective::sum_router_terms(
+    RouterId router, const IndexedRanges& ranges) const {
+  RouterTerms terms;
+  for (const auto& [first_id, end_id] :
+       {problem_.graph.get_routed_interval(router), problem_.graph.get_spare_interval(router)}) {
+    for (ContextId id = first_id; id < end_id; ++id) {
+      const double width = ranges.get_widths()[id];
+      if (width == 0) continue;
+      const double moved_width = ranges.compute_added_width(id, held_);
+      const double unheld_count = count_unheld_flows(id, ranges.get_masks()[id]);
+      terms.load.add_load(compute_context_load(id, width, moved_width, unheld_count), 1);
+      terms.cost += compute_move_cost(id, moved_width);
+      if (id >= model_counts_.size()) continue;
+      terms.cost += kUnheldFlowCost * unheld_count;
+      terms.moved_count += moved_width * model_counts_[id];
+    }
+  }
+  return terms;
 }
 
 double ControlObjective::evaluate_coverage(const Widths& widths,
                                            std::span<const double> open_counts,
                                            const SliceMasks& masks,
                                            PlanEvaluation& evaluation) const {
-  std::vector<double> recorded = deduct_shedding(widths, evaluation.router_loads);
-  double recorded_count = flow_count_ * (1 - widths.gap_share);
-  for (ContextId id = 0; id < recorded.size(); ++id) {
-    if (is_exempt(id) && problem_.flow_counts[id] > 0) recorded[id] = 0;
-    recorded_count -= (widths.additive[id] - recorded[id]) * model_counts_[id];
-  }
-  std::vector<double> open_widths = deduct_shedding(widths, open_counts);
-  for (ContextId id = 0; id < open_widths.size(); ++id)
-    open_widths[id] -= compute_uncounted_width(id, masks[id]);
+  std::vector<double> recorded(widths.additive.size());
+  std::vector<double> open_widths(recorded.size());
+  std::vector<double> shed_counts(open_counts.size());
+  visit_routers(problem_.graph, [&](RouterId router) {
+    double shed_count = 0;
+    const auto [first_id, end_id] = problem_.graph.get_routed_interval(router);
+    for (ContextId id = first_id; id < end_id; ++id) {
+      recorded[id] = is_exempt(id) && problem_.flow_counts[id] > 0
+                         ? 0
+                         : deduct_shedding(widths, id, evaluation.router_loads[router]);
+      shed_count += (widths.additive[id] - recorded[id]) * model_counts_[id];
+      open_widths[id] =
+          deduct_shedding(widths, id, open_counts[router]) - compute_uncounted_width(id, masks[id]);
+    }
+    shed_counts[router] = shed_count;
+  });
+  const double recorded_count =
+      flow_count_ * (1 - widths.gap_share) - std::reduce(shed_counts.begin(), shed_counts.end());
   const auto [steady_minimum, open_minimum] =
       compute_min_coverages(problem_.graph, recorded, open_widths);
   evaluation.min_coverage = std::max(steady_minimum, 0.0);
@@ -129,7 +152,7 @@ double ControlObjective::evaluate_coverage(const Widths& widths,
   return std::max(open_minimum, 0.0);
 }
 
-PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges,
+PlanAssessment ControlObjective::assess_ranges(const IndexedRanges& ranges,
                                                bool is_overlapping) const {
   const Widths widths = measure_widths(ranges, is_overlapping);
   PlanAssessment assessment{
@@ -139,34 +162,24 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges,
   assessment.needs_repair = is_overlapping && !problem_.options.allow_overlap;
   const double flow_unit = 1 / std::max(flow_count_, 1.0);
 
-  const SliceMasks masks = round_to_slices(ranges, problem_.graph.get_threads());
-  std::vector<TableLoad> loads(problem_.graph.get_router_count());
-  for (ContextId id = 0; id < ranges.size(); ++id) {
-    if (ranges[id].empty()) continue;
-    const double moved_width =
-        ranges[id] == held_ranges_[id]
-            ? 0
-            : compute_hash_share(subtract_ranges(ranges[id], held_ranges_[id]));
-    const double unheld_count = count_unheld_flows(id, masks[id]);
-    loads[problem_.graph.get_router(id)].add_load(
-        compute_context_load(id, compute_hash_share(ranges[id]), moved_width, unheld_count), 1);
-    assessment.cost += flow_unit * compute_move_cost(id, moved_width);
-    if (id >= model_counts_.size()) continue;
-    assessment.cost += flow_unit * kUnheldFlowCost * unheld_count;
-    assessment.moved_share += flow_unit * moved_width * model_counts_[id];
-  }
-
+  const SliceMasks& masks = ranges.get_masks();
+  std::vector<RouterTerms> terms(problem_.graph.get_router_count());
+  visit_routers(problem_.graph,
+                [&](RouterId router) { terms[router] = sum_router_terms(router, ranges); });
   std::vector<double> open_counts;
-  for (RouterId router = 0; router < loads.size(); ++router) {
+  for (RouterId router = 0; router < terms.size(); ++router) {
+    const auto& [load, move_cost, moved_count] = terms[router];
+    assessment.cost += flow_unit * move_cost;
+    assessment.moved_share += flow_unit * moved_count;
     const EpochCounts committed = forecast_.committed_counts[router];
-    const EpochCounts offered = committed + loads[router].record_counts;
+    const EpochCounts offered = committed + load.record_counts;
     open_counts.push_back(offered.open);
     assessment.has_overflow |=
         std::max(offered.open, offered.next) > problem_.input.routers[router].record_budget;
     assessment.cost +=
         flow_unit *
-        (weigh_epochs(committed * forecast_.distinct_share + loads[router].flow_counts) -
-         compute_retained_count(router, loads[router]));
+        (weigh_epochs(committed * forecast_.distinct_share + load.flow_counts) -
+         compute_retained_count(router, load));
   }
 
   const double open_min_coverage =
@@ -183,7 +196,7 @@ PlanAssessment ControlObjective::assess_ranges(const RangesByContext& ranges,
     assessment.has_gap |= unplanned_path_gap > 0;
   }
   // Reports list a gap however narrow it is, and even if no sampled path has it.
-  assessment.has_gap = assessment.has_gap || has_uncovered_walk(problem_.graph, ranges);
+  assessment.has_gap = assessment.has_gap || has_uncovered_walk(problem_.graph, ranges.get_ranges());
   if (assessment.has_gap) assessment.cost += kUncoveredWalkCost;
   return assessment;
 }

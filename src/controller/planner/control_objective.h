@@ -4,6 +4,7 @@
 
 #include <vector>
 
+#include "controller/planner/indexed_ranges.h"
 #include "controller/planner/path_sample.h"
 #include "controller/planner/router_cost.h"
 
@@ -37,13 +38,13 @@ struct TableLoad {
 class ControlObjective {
  public:
   // `held` is the union of the active versions, and `model_counts` has the traffic matrix's
-  // flows on each routed context. All arguments but `held` must outlive this object.
+  // flows on each routed context. All arguments must outlive this object.
   ControlObjective(const PlanningProblem& problem, const Forecast& forecast,
-                   const RangeAssignment& held, std::span<const double> model_counts,
+                   const IndexedRanges& held, std::span<const double> model_counts,
                    const PathSample& paths);
 
   // `is_overlapping` is the result of has_overlap() for `ranges`.
-  PlanAssessment assess_ranges(const RangesByContext& ranges, bool is_overlapping) const;
+  PlanAssessment assess_ranges(const IndexedRanges& ranges, bool is_overlapping) const;
 
   // `moved_width` is the part of `width` that the context does not hold yet.
   // `unheld_count` is a result of count_unheld_flows.
@@ -53,7 +54,7 @@ class ControlObjective {
   double count_unheld_flows(ContextId id, const SliceMask& mask) const {
     if (costs_.holdings.empty()) return 0;
     const ContextHolding& holding = costs_.holdings[id];
-    return holding.past_count * holding.compute_unheld_width(mask, active_masks_[id]);
+    return holding.past_count * holding.compute_unheld_width(mask, held_.get_masks()[id]);
   }
   // The part of `mask`, as a share of the hash space, that raises no path's bound in the open
   // epoch, because the context has not held it from the start.
@@ -76,7 +77,7 @@ class ControlObjective {
   const Forecast& get_forecast() const { return forecast_; }
   const CostModel& get_cost_model() const { return costs_; }
   // By context, the slices of the active versions.
-  const SliceMasks& get_active_masks() const { return active_masks_; }
+  const SliceMasks& get_active_masks() const { return held_.get_masks(); }
   double get_flow_count() const { return flow_count_; }
   // The flows that appear after the deactivation, weighted by epoch.
   double get_remaining_flow_count() const { return flow_count_ * weigh_epochs(remaining_shares_); }
@@ -84,26 +85,32 @@ class ControlObjective {
  private:
   // By routed context. Without overlap, both kinds of width are equal.
   struct Widths {
-    std::vector<double> owned;
+    std::span<const double> owned;
     std::vector<double> additive;
     double gap_share = 0;  // The flows that no context of their planned path owns.
   };
 
-  Widths measure_widths(const RangesByContext& ranges, bool is_overlapping) const;
-  std::vector<double> sum_steady_loads(const RangesByContext& ranges) const;
+  // The sums over the contexts of one router.
+  struct RouterTerms {
+    TableLoad load;
+    double cost = 0;  // Of its moves, in flows.
+    double moved_count = 0;
+  };
+
+  Widths measure_widths(const IndexedRanges& ranges, bool is_overlapping) const;
+  std::vector<double> sum_steady_loads(const IndexedRanges& ranges) const;
+  RouterTerms sum_router_terms(RouterId router, const IndexedRanges& ranges) const;
   // Sets the coverage of `evaluation` from its router_loads. Returns the open epoch's minimum.
   double evaluate_coverage(const Widths& widths, std::span<const double> open_counts,
                            const SliceMasks& masks, PlanEvaluation& evaluation) const;
-  std::vector<double> deduct_shedding(const Widths& widths,
-                                      std::span<const double> offered_counts) const;
+  double deduct_shedding(const Widths& widths, ContextId id, double offered_count) const;
 
   const PlanningProblem& problem_;
   const Forecast& forecast_;
   std::span<const double> model_counts_;
   const PathSample& paths_;
   CostModel costs_;
-  RangesByContext held_ranges_;
-  SliceMasks active_masks_;       // The same as slices.
+  const IndexedRanges& held_;
   double flow_count_ = 0;         // In one epoch, by the traffic matrix.
   double unplanned_flow_share_;   // Discarded, on a detour or rerouted.
   EpochCounts remaining_shares_;  // The part of flow_count_ that appears after the deactivation.

@@ -5,7 +5,6 @@
 #include <map>
 
 #include "common/base/hash_ranges.h"
-#include "common/protocol/range_table.h"
 #include "controller/planner/parallel_passes.h"
 #include "controller/planner/slice_masks.h"
 
@@ -14,17 +13,19 @@ namespace {
 
 // A superset of some ranges that has a fixed size: the part of `hull` in the slices of `mask`.
 struct RangeBound {
-  static constexpr uint64_t kSliceWidth = kHashSpaceSize / kSliceCount;
-
   SliceMask mask;
   HashRange hull{kHashSpaceSize, 0};
 
-  static RangeBound enclose_ranges(const HashRanges& ranges) {
+  static RangeBound enclose_ranges(const IndexedRanges& indexed, ContextId id) {
+    if (id == kNoContext || indexed.get_ranges()[id].empty()) return {};
+    const HashRanges& ranges = indexed.get_ranges()[id];
+    if (indexed.has_whole_slices(id))
+      return {indexed.get_masks()[id], {ranges.front().begin, ranges.back().end}};
     RangeBound bound;
     for (const HashRange& range : ranges) {
       bound.add_bound(
-          {SliceMask::make_interval(static_cast<int>(range.begin / kSliceWidth),
-                                    static_cast<int>((range.end - 1) / kSliceWidth) + 1),
+          {SliceMask::make_interval(static_cast<int>(range.begin / kHashesPerSlice),
+                                    static_cast<int>((range.end - 1) / kHashesPerSlice) + 1),
            range});
     }
     return bound;
@@ -48,59 +49,90 @@ struct RangeBound {
   HashRanges list_hashes() const {
     HashRanges ranges;
     for (int slice = mask.find_slice(0); slice < kSliceCount; slice = mask.find_slice(slice + 1))
-      append_range({slice * kSliceWidth, (slice + 1) * kSliceWidth}, ranges);
+      append_range({slice * kHashesPerSlice, (slice + 1) * kHashesPerSlice}, ranges);
     return intersect_ranges(ranges, {hull});
   }
 };
 
-// The contexts of `ids`, which lead to one target, that share a path with a removed one.
-std::vector<ContextId> select_removed_paths(const ContextGraph& graph,
-                                            std::span<const ContextId> ids,
-                                            const auto& is_removed) {
-  if (std::ranges::none_of(ids, is_removed)) return {};
-  std::vector<uint8_t> precedes_removal(graph.get_vertex_count());
-  std::vector<uint8_t> follows_removal(graph.get_vertex_count());
-  for (const ContextId id : ids) {
-    const auto [tail, head] = graph.get_arc(id);
-    if (is_removed(id) || precedes_removal[head] != 0) precedes_removal[tail] = 1;
+// By node, whether some target of `group` used its link in `before`, and does not in `after`.
+std::vector<uint8_t> mark_removed_nodes(const ContextGraph& before, const Routing& after,
+                                        const PathGroup& group) {
+  std::vector<uint8_t> is_removed(group.get_node_count());
+  std::vector<RouterId> latest_targets(before.get_router_count(), kNoRouter);
+  for (size_t index = 0; index < group.targets.size(); ++index) {
+    const RouterId target = group.targets[index];
+    const TargetRoutes& routes = after.get_routes(target);
+    const std::vector<RouterId> changed_routers =
+        routes.find_changed_routers(before.get_routing().get_routes(target));
+    if (changed_routers.empty()) continue;
+    for (const RouterId router : changed_routers) latest_targets[router] = target;
+    for (const PathNode node : group.get_nodes_toward(index)) {
+      if (latest_targets[group.node_routers[node]] != target) continue;
+      const Context& context = before.get_context(group.get_steps_to(node).front().id);
+      if (!std::ranges::binary_search(routes.get_next_hops(context.router), context.next))
+        is_removed[node] = 1;
+    }
   }
-  std::vector<ContextId> selected;
-  for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
-    const auto [tail, head] = graph.get_arc(*id);
-    const bool is_downstream = is_removed(*id) || follows_removal[tail] != 0;
-    if (is_downstream) follows_removal[head] = 1;
-    if (is_downstream || precedes_removal[head] != 0) selected.push_back(*id);
+  return is_removed;
+}
+
+// Selects the steps that share a path with a removed node. Where targets share that node, they
+// include paths that remain, on which no plan has an overlap.
+FormerPaths::RemovedPaths select_removed_paths(const ContextGraph& before, const Routing& after,
+                                               const PathGroup& group) {
+  std::vector<uint8_t> precedes_removal = mark_removed_nodes(before, after, group);
+  std::vector<uint8_t> follows_removal = precedes_removal;
+  for (auto step = group.steps.rbegin(); step != group.steps.rend(); ++step)
+    precedes_removal[step->tail] |= precedes_removal[step->head];
+  FormerPaths::RemovedPaths paths;
+  std::vector<PathNode> new_nodes(group.get_node_count(), UINT32_MAX);
+  const auto renumber_node = [&](PathNode node) {
+    if (new_nodes[node] == UINT32_MAX) new_nodes[node] = paths.node_count++;
+    return new_nodes[node];
+  };
+  for (const auto [id, tail, head] : group.steps) {
+    follows_removal[head] |= follows_removal[tail];
+    if (follows_removal[tail] != 0 || precedes_removal[head] != 0)
+      paths.steps.push_back({before.get_context(id), renumber_node(tail), renumber_node(head)});
   }
-  return {selected.rbegin(), selected.rend()};
+  paths.steps.shrink_to_fit();
+  return paths;
+}
+
+RangeAssignment find_path_overlaps(const FormerPaths::RemovedPaths& paths,
+                                   const ContextGraph& graph, const IndexedRanges& ranges) {
+  std::map<ContextId, RangeBound> shared_bounds;
+  std::vector<RangeBound> node_bounds(paths.node_count);
+  const auto propagate_bound = [&](const Context& context, PathNode from, PathNode to) {
+    const ContextId id = graph.find_context(context);
+    const RangeBound own = RangeBound::enclose_ranges(ranges, id);
+    if (own.intersects_bound(node_bounds[from]))
+      shared_bounds[id].add_bound(own.intersect_bound(node_bounds[from]));
+    node_bounds[to].add_bound(node_bounds[from]);
+    node_bounds[to].add_bound(own);
+  };
+  for (const auto& [context, tail, head] : paths.steps) propagate_bound(context, tail, head);
+  if (shared_bounds.empty()) return {};
+  std::ranges::fill(node_bounds, RangeBound());
+  for (auto step = paths.steps.rbegin(); step != paths.steps.rend(); ++step)
+    propagate_bound(step->context, step->head, step->tail);
+  RangeAssignment overlaps;
+  for (const auto& [id, bound] : shared_bounds) {
+    HashRanges hashes = intersect_ranges(ranges.get_ranges()[id], bound.list_hashes());
+    if (!hashes.empty()) overlaps.push_back({graph.get_context(id), std::move(hashes)});
+  }
+  return overlaps;
 }
 
 }  // namespace
 
 void FormerPaths::add_route_change(const ContextGraph& before, const ContextGraph& after,
                                    int64_t end_us) {
-  RouteChange change{end_us, before.get_vertex_count()};
-  std::vector<ContextId> later_ids;
-  for (ContextId id = 0; id < before.get_routed_count(); ++id) {
-    change.contexts.push_back(before.get_context(id));
-    change.arcs.push_back(before.get_arc(id));
-    later_ids.push_back(
-        std::min<ContextId>(after.find_context(before.get_context(id)), after.get_routed_count()));
-  }
-  const auto select_group = [&](std::span<const RouterId> targets) {
-    std::vector<std::vector<ContextId>> lists;
-    std::vector<RouterId> latest_targets(after.get_routed_count() + 1, kNoRouter);
-    for (const RouterId target : targets) {
-      for (const ContextId id : after.get_contexts_toward(target)) latest_targets[id] = target;
-      std::vector<ContextId> ids = select_removed_paths(
-          before, before.get_contexts_toward(target),
-          [&](ContextId id) { return latest_targets[later_ids[id]] != target; });
-      if (!ids.empty()) lists.push_back(std::move(ids));
-    }
-    return lists;
-  };
-  for (auto& lists : map_target_groups(before, select_group))
-    std::ranges::move(lists, std::back_inserter(change.contexts_by_target));
-  if (!change.contexts_by_target.empty()) changes_.push_back(std::move(change));
+  RouteChange change{end_us, map_path_groups(before, [&](const PathGroup& group) {
+                       return select_removed_paths(before, after.get_routing(), group);
+                     })};
+  std::erase_if(change.groups, [](const RemovedPaths& paths) { return paths.steps.empty(); });
+  if (!change.groups.empty()) changes_.push_back(std::move(change));
 }
 
 void FormerPaths::keep_changes(int64_t begin_us, int64_t end_us) {
@@ -109,47 +141,15 @@ void FormerPaths::keep_changes(int64_t begin_us, int64_t end_us) {
   });
 }
 
-RangeAssignment FormerPaths::find_change_overlaps(const RouteChange& change,
-                                                  const RangeAssignment& assignment) {
-  struct ContextBounds {
-    const HashRanges* ranges = nullptr;
-    RangeBound own;
-    RangeBound shared;
-  };
-  std::vector<ContextBounds> bounds(change.contexts.size());
-  std::vector<RangeBound> vertex_bounds(change.vertex_count);
-  const auto propagate_bound = [&](ContextId id, VertexId from, VertexId to) {
-    ContextBounds& context = bounds[id];
-    if (context.ranges == nullptr) {
-      context.ranges = &find_context_ranges(assignment, change.contexts[id]);
-      context.own = RangeBound::enclose_ranges(*context.ranges);
-    }
-    if (context.own.intersects_bound(vertex_bounds[from]))
-      context.shared.add_bound(context.own.intersect_bound(vertex_bounds[from]));
-    vertex_bounds[to].add_bound(vertex_bounds[from]);
-    vertex_bounds[to].add_bound(context.own);
-  };
-  for (const std::vector<ContextId>& ids : change.contexts_by_target) {
-    for (const ContextId id : ids) propagate_bound(id, change.arcs[id].head, change.arcs[id].tail);
-    for (const ContextId id : ids) vertex_bounds[change.arcs[id].tail] = {};
-    for (auto id = ids.rbegin(); id != ids.rend(); ++id)
-      propagate_bound(*id, change.arcs[*id].tail, change.arcs[*id].head);
-    for (const ContextId id : ids) vertex_bounds[change.arcs[id].head] = {};
+RangeAssignment FormerPaths::find_overlaps(const ContextGraph& graph,
+                                           const IndexedRanges& ranges) const {
+  std::vector<const RemovedPaths*> groups;
+  for (const RouteChange& change : changes_) {
+    for (const RemovedPaths& paths : change.groups) groups.push_back(&paths);
   }
-  RangeAssignment overlaps;
-  for (ContextId id = 0; id < bounds.size(); ++id) {
-    if (bounds[id].shared.mask.is_empty()) continue;
-    HashRanges ranges = intersect_ranges(*bounds[id].ranges, bounds[id].shared.list_hashes());
-    if (!ranges.empty()) overlaps.push_back({change.contexts[id], std::move(ranges)});
-  }
-  return overlaps;
-}
-
-RangeAssignment FormerPaths::find_overlaps(const RangeAssignment& assignment,
-                                           const ThreadOptions& threads) const {
-  std::vector<RangeAssignment> parts(changes_.size());
-  run_pooled_tasks(parts.size(), threads, [&](size_t index, size_t /*thread*/) {
-    parts[index] = find_change_overlaps(changes_[index], assignment);
+  std::vector<RangeAssignment> parts(groups.size());
+  run_pooled_tasks(parts.size(), graph.get_threads(), [&](size_t index, size_t /*thread*/) {
+    parts[index] = find_path_overlaps(*groups[index], graph, ranges);
   });
   std::map<uint64_t, ContextRanges> united;
   for (const RangeAssignment& part : parts) {

@@ -4,8 +4,7 @@
 #include <deque>
 #include <vector>
 
-#include "controller/planner/context_graph.h"
-#include "controller/planner/planner.h"
+#include "controller/planner/indexed_ranges.h"
 
 namespace flowstitch::controller {
 
@@ -19,21 +18,26 @@ class FormerPaths {
 
   // Returns at least the hashes of each context that another context of a former path owns too.
   // The result is exact for ranges that ascend along those paths, or consist of equal slices.
-  RangeAssignment find_overlaps(const RangeAssignment& assignment,
-                                const ThreadOptions& threads) const;
+  // `graph` has all links of the former ones, and is that of `ranges`.
+  RangeAssignment find_overlaps(const ContextGraph& graph, const IndexedRanges& ranges) const;
+
+  // The part of a PathGroup that has removed paths, with its nodes numbered anew.
+  struct RemovedPaths {
+    struct Step {
+      Context context;
+      PathNode tail = 0;
+      PathNode head = 0;
+    };
+
+    std::vector<Step> steps;
+    size_t node_count = 0;
+  };
 
  private:
   struct RouteChange {
     int64_t end_us = 0;
-    size_t vertex_count = 0;
-    std::vector<Context> contexts;  // By the ContextId of the former graph.
-    std::vector<ContextArc> arcs;
-    // For each target with removed paths, their contexts in the order of get_contexts_toward.
-    std::vector<std::vector<ContextId>> contexts_by_target;
+    std::vector<RemovedPaths> groups;
   };
-
-  static RangeAssignment find_change_overlaps(const RouteChange& change,
-                                              const RangeAssignment& assignment);
 
   std::deque<RouteChange> changes_;
 };

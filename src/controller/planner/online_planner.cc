@@ -1,17 +1,15 @@
 #include "controller/planner/online_planner.h"
 
-#include <xxhash.h>
-
 #include <algorithm>
 #include <cmath>
 #include <utility>
 
 #include "common/base/hash_ranges.h"
 #include "common/base/invariant.h"
+#include "common/protocol/range_table.h"
 #include "controller/planner/input_checks.h"
 #include "controller/planner/level_plan.h"
 #include "controller/planner/overlap.h"
-#include "controller/planner/parallel_passes.h"
 #include "controller/planner/slice_search.h"
 
 namespace flowstitch::controller {
@@ -40,14 +38,6 @@ void scale_budgets_by_certainty(std::span<const RouterId> edge_routers, PlanInpu
   }
 }
 
-uint64_t compute_digest(const ContextGraph& graph, const RangesByContext& ranges) {
-  std::vector<uint64_t> digests(graph.get_routed_count());
-  visit_indexes(graph.get_threads(), digests.size(), [&](size_t id) {
-    digests[id] = XXH3_64bits(ranges[id].data(), ranges[id].size() * sizeof(HashRange));
-  });
-  return XXH3_64bits(digests.data(), digests.size() * sizeof(uint64_t));
-}
-
 }  // namespace
 
 // Keeps the cheapest valid plan of those that it is given.
@@ -55,15 +45,21 @@ class OnlinePlanner::PlanSelection {
  public:
   explicit PlanSelection(const ControlObjective& objective) : objective_(&objective) {}
 
-  // Returns false if `ranges` are not valid.
-  bool add_ranges(RangesByContext ranges) {
+  // Returns false if `ranges` are empty or not valid. They must save `min_saving`, as in
+  // saves_share, to replace an earlier plan.
+  bool add_ranges(RangesByContext ranges, double min_saving = 0) {
+    if (ranges.empty()) return false;
     const PlanningProblem& problem = objective_->get_problem();
     restore_frozen_ranges(problem, ranges);
-    const bool is_overlapping = has_overlap(problem.graph, ranges);
+    IndexedRanges indexed(problem.graph, std::move(ranges));
+    const bool is_overlapping = has_overlap(problem.graph, indexed);
     if (is_overlapping && !problem.options.allow_overlap) return false;
-    PlanAssessment assessment = objective_->assess_ranges(ranges, is_overlapping);
-    if (has_plan() && assessment.cost >= assessment_.cost) return true;
-    ranges_ = std::move(ranges);
+    PlanAssessment assessment = objective_->assess_ranges(indexed, is_overlapping);
+    if (has_plan() &&
+        assessment.cost >= assessment_.cost - min_saving * assessment_.get_flow_cost()) {
+      return true;
+    }
+    ranges_ = indexed.take_ranges();
     assessment_ = std::move(assessment);
     return true;
   }
@@ -85,11 +81,11 @@ class OnlinePlanner::PlanSelection {
     }
   }
 
-  AssessedPlan build_plan() const {
+  AssessedPlan take_plan() {
     const ContextGraph& graph = objective_->get_problem().graph;
     CHECK_INVARIANT(has_plan(), "a level plan for {} routers has overlapping ranges",
                     graph.get_router_count());
-    return {list_ranges(graph, ranges_), assessment_};
+    return {list_ranges(graph, std::exchange(ranges_, {})), assessment_};
   }
 
   bool has_plan() const { return !ranges_.empty(); }
@@ -99,8 +95,6 @@ class OnlinePlanner::PlanSelection {
   bool saves_share(const PlanAssessment& other, double share) const {
     return get_cost() < other.cost - share * other.get_flow_cost();
   }
-  const PlanAssessment& get_assessment() const { return assessment_; }
-  const ControlObjective& get_objective() const { return *objective_; }
   const RangesByContext& get_ranges() const { return ranges_; }
 
  private:
@@ -120,7 +114,6 @@ OnlinePlanner::OnlinePlanner(const PlannerOptions& options, size_t router_count,
 void OnlinePlanner::set_topology(const Topology& topology) {
   if (!model_counts_.empty() && topology.links == get_graph().get_links()) return;
   routes_.get_graph(topology, {edge_routers_, edge_routers_});
-  checked_digest_.reset();
   update_model();
 }
 
@@ -156,12 +149,11 @@ PlanInput OnlinePlanner::make_steady_input(const ControlInput& input) const {
         std::min(kBudgetMarginDeviationCount * std::sqrt(capacity.record_budget),
                  kMaxBudgetMargin * capacity.record_budget);
   }
-  const RangesByContext ranges = index_ranges(get_graph(), input.current);
   for (const auto& [context, flow_count] : steady.loads) {
     const ContextId id = get_graph().find_context(context);
     if (id < get_graph().get_routed_count() || id == kNoContext) continue;
     double& budget = steady.routers[context.router].record_budget;
-    budget = std::max(budget - flow_count * compute_hash_share(ranges[id]), 0.0);
+    budget = std::max(budget - flow_count * compute_hash_share(find_context_ranges(input.current, context)), 0.0);
   }
   // No plan covers these flows, so they must not hold the minimum at 0.
   std::erase_if(steady.loads, [&](const ContextLoad& load) {
@@ -171,26 +163,36 @@ PlanInput OnlinePlanner::make_steady_input(const ControlInput& input) const {
   return steady;
 }
 
-PlanAssessment OnlinePlanner::assess_current_plan(const ControlInput& input) {
+const IndexedRanges& OnlinePlanner::index_plan(const RangeAssignment& assignment) {
+  current_.assign_ranges(get_graph(), assignment);
+  return current_;
+}
+
+PlanningProblem OnlinePlanner::make_problem(const ControlInput& input) {
   check_plan_input(input.network);
-  const PlanningProblem problem(get_graph(), input.network, input.current, options_, {});
-  return assess_current_ranges({problem, input.forecast, input.held, model_counts_, paths_});
+  held_.assign_ranges(get_graph(), input.held);
+  return {get_graph(), input.network, index_plan(input.current).share_ranges(), options_};
 }
 
-PlanAssessment OnlinePlanner::assess_current_ranges(const ControlObjective& objective) {
-  const RangesByContext& ranges = objective.get_problem().current_ranges;
-  if (const uint64_t digest = compute_digest(get_graph(), ranges);
-      std::exchange(checked_digest_, digest) != digest) {
-    are_checked_ranges_overlapping_ = has_overlap(get_graph(), ranges);
-  }
-  return objective.assess_ranges(ranges, are_checked_ranges_overlapping_);
+PlanAssessment OnlinePlanner::assess_current_plan(const ControlInput& input) {
+  const PlanningProblem problem = make_problem(input);
+  return assess_current_ranges({problem, input.forecast, held_, model_counts_, paths_});
 }
 
-void OnlinePlanner::add_search_result(const RangesByContext& start, const StageTimer& start_stage,
-                                      PlanSelection& selection) {
-  prepare_search();
-  selection.add_ranges(
-      search_slices(selection.get_objective(), routes_, start, ++solve_count_, start_stage()));
+PlanAssessment OnlinePlanner::assess_current_ranges(const ControlObjective& objective) const {
+  return objective.assess_ranges(current_, has_overlap(get_graph(), current_));
+}
+
+// Returns nothing if it is preempted.
+RangesByContext OnlinePlanner::search_ranges(const ControlObjective& objective,
+                                             const RangesByContext& start,
+                                             const StageTimer& start_stage,
+                                             const DeadlineCheck& is_preempted) {
+  prepare_search(is_preempted);
+  if (is_preempted && is_preempted()) return {};
+  RangesByContext ranges = search_slices(objective, routes_, start, ++solve_count_, start_stage());
+  if (is_preempted && is_preempted()) ranges.clear();
+  return ranges;
 }
 
 // Both solvers make their start valid even after the deadline.
@@ -200,25 +202,25 @@ RangesByContext OnlinePlanner::remove_slice_overlaps(const ControlObjective& obj
 }
 
 AssessedPlan OnlinePlanner::remove_overlaps(const ControlInput& input) {
-  check_plan_input(input.network);
-  const PlanningProblem problem(get_graph(), input.network, input.current, options_, {});
-  const ControlObjective objective(problem, input.forecast, input.held, model_counts_, paths_);
+  const PlanningProblem problem = make_problem(input);
+  const ControlObjective objective(problem, input.forecast, held_, model_counts_, paths_);
   PlanSelection selection(objective);
   const std::optional<VertexLevels> levels = infer_levels(problem);
   selection.add_ranges(remove_slice_overlaps(objective, problem.current_ranges));
   if (levels || !selection.has_plan()) {
     selection.add_levels(OrderScope::kRouted, levels, [] { return true; });
   }
-  return selection.build_plan();
+  return selection.take_plan();
 }
 
 PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
                                             const StageTimer& start_stage) {
-  check_plan_input(input.network);
+  const auto is_preempted = [&] { return input.is_preempted && input.is_preempted(); };
+  const PlanningProblem problem = make_problem(input);
   fit_traffic(input.network.loads);
-  const PlanningProblem problem(get_graph(), input.network, input.current, options_, {});
-  const ControlObjective objective(problem, input.forecast, input.held, model_counts_, paths_);
+  const ControlObjective objective(problem, input.forecast, held_, model_counts_, paths_);
   PlanImprovement improvement{.current = assess_current_ranges(objective)};
+  if (is_preempted()) return improvement;
 
   PlanSelection selection(objective);
   const std::optional<VertexLevels> levels = infer_levels(problem);
@@ -235,29 +237,28 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
       (input.target == nullptr && selection.saves_share(improvement.current, sufficient_saving));
   if (!are_levels_sufficient && input.target != nullptr) {
     RangesByContext target = index_ranges(get_graph(), *input.target);
-    add_search_result(target, start_stage, selection);
+    selection.add_ranges(search_ranges(objective, target, start_stage, input.is_preempted));
     clear_excluded_ranges(problem, target);
     // A short search fills the target's gaps and has no time left to undo the overflow of that.
     if (!selection.add_ranges(target))
       selection.add_ranges(remove_slice_overlaps(objective, target));
   } else if (!are_levels_sufficient) {
-    PlanSelection extended = selection;
     const bool is_current_cheapest = improvement.current.cost <= selection.get_cost();
-    add_search_result(is_current_cheapest ? problem.current_ranges : selection.get_ranges(),
-                      start_stage, extended);
+    const RangesByContext& start =
+        is_current_cheapest ? problem.current_ranges : selection.get_ranges();
     // A pattern plan spends every free slot on moves, which a short surge does not repay.
-    const double min_saving = levels && input.is_overload_recent ? kDecisiveSaving : 0;
-    if (!selection.has_plan() || extended.saves_share(selection.get_assessment(), min_saving)) {
-      selection = std::move(extended);
-    }
+    selection.add_ranges(search_ranges(objective, start, start_stage, input.is_preempted),
+                         levels && input.is_overload_recent ? kDecisiveSaving : 0);
   }
+  if (is_preempted()) return improvement;
   if (!selection.has_plan()) selection.add_level_plans(levels, start_stage);
-  improvement.plan = selection.build_plan();
+  const bool is_lossless = selection.has_lossless_plan();
+  improvement.plan = selection.take_plan();
   improvement.restores_levels =
-      !levels && input.target != nullptr && selection.has_lossless_plan() &&
+      !levels && input.target != nullptr && is_lossless &&
       infer_levels(
           PlanningProblem(get_graph(), input.network, improvement.plan.assignment, options_, {}));
-  improvement.is_converged = selection.has_lossless_plan() || input.target != nullptr;
+  improvement.is_converged = is_lossless || input.target != nullptr;
   return improvement;
 }
 

@@ -18,6 +18,7 @@ struct ControlInput {
   bool is_overload_recent = false;  // The plan in force lost nothing less than an epoch ago.
   const RangeAssignment* target = nullptr;  // A result of Planner::solve for recent loads.
   bool tries_level_plans = false;           // Even under a pattern plan and without a target.
+  DeadlineCheck is_preempted;  // Once it holds, improve_plan may return no plan. May be empty.
 };
 
 struct AssessedPlan {
@@ -45,7 +46,7 @@ class OnlinePlanner {
   void set_topology(const Topology& topology);
   void fit_traffic(std::span<const ContextLoad> loads);
   // Does the work of the next search or repair that depends only on the routes.
-  void prepare_search() { routes_.get_conflicts({}); }
+  void prepare_search(const DeadlineCheck& is_preempted) { routes_.get_conflicts(is_preempted); }
   // The traffic matrix on the present routes, ascending by Context::pack().
   std::vector<ContextLoad> list_model_loads() const;
 
@@ -61,6 +62,11 @@ class OnlinePlanner {
   // Like improve_plan, but it changes only what removes the overlaps and fills the resulting gaps.
   AssessedPlan remove_overlaps(const ControlInput& input);
 
+  // Fast if `assignment` is similar to the current ranges of the last call, and makes the next call
+  // fast if it has `assignment` as those. Any call invalidates the result.
+  const IndexedRanges& index_plan(const RangeAssignment& assignment);
+
+  std::shared_ptr<const ContextGraph> share_graph() const { return routes_.share_latest_graph(); }
   const ContextGraph& get_graph() const { return routes_.get_latest_graph(); }
   const PlannerOptions& get_options() const { return options_; }
 
@@ -68,11 +74,12 @@ class OnlinePlanner {
   class PlanSelection;
 
   void update_model();
-  PlanAssessment assess_current_ranges(const ControlObjective& objective);
+  PlanningProblem make_problem(const ControlInput& input);
+  PlanAssessment assess_current_ranges(const ControlObjective& objective) const;
   RangesByContext remove_slice_overlaps(const ControlObjective& objective,
                                         const RangesByContext& start);
-  void add_search_result(const RangesByContext& start, const StageTimer& start_stage,
-                         PlanSelection& selection);
+  RangesByContext search_ranges(const ControlObjective& objective, const RangesByContext& start,
+                                const StageTimer& start_stage, const DeadlineCheck& is_preempted);
 
   PlannerOptions options_;
   std::vector<RouterId> edge_routers_;
@@ -80,10 +87,8 @@ class OnlinePlanner {
   TrafficMatrix matrix_;
   std::vector<double> model_counts_;
   PathSample paths_;
-  // Of the current ranges of the last call, unless the routes have changed, and whether they
-  // overlap.
-  std::optional<uint64_t> checked_digest_;
-  bool are_checked_ranges_overlapping_ = false;
+  IndexedRanges current_;  // Both are those of the last call.
+  IndexedRanges held_;
   uint32_t solve_count_ = 0;
 };
 

@@ -1,7 +1,6 @@
 #include "controller/planner/overlap.h"
 
 #include <algorithm>
-#include <atomic>
 
 #include "common/base/hash_ranges.h"
 #include "controller/planner/parallel_passes.h"
@@ -12,73 +11,54 @@ namespace {
 // True if the ranges ascend along every path, which rules out overlap in a single pass.
 bool are_ranges_ascending(const ContextGraph& graph, std::span<const HashRanges> ranges) {
   std::vector<HashRange> hulls(ranges.size(), {kHashSpaceSize, 0});
-  for (ContextId id = 0; id < ranges.size(); ++id) {
+  visit_indexes(graph.get_threads(), ranges.size(), [&](size_t id) {
     if (!ranges[id].empty()) hulls[id] = {ranges[id].front().begin, ranges[id].back().end};
-  }
-  const auto count_descents = [&](std::span<const RouterId> targets) {
-    std::vector<uint64_t> downstream_begins(graph.get_vertex_count());
-    for (const RouterId target : targets) {
-      std::ranges::fill(downstream_begins, kHashSpaceSize);
-      for (const ContextId id : graph.get_contexts_toward(target)) {
-        const ContextArc arc = graph.get_arc(id);
-        if (hulls[id].end > downstream_begins[arc.head]) return 1;
-        downstream_begins[arc.tail] = std::min(
-            downstream_begins[arc.tail], std::min(downstream_begins[arc.head], hulls[id].begin));
-      }
+  });
+  const auto count_descents = [&](const PathGroup& group) {
+    std::vector<uint64_t> upstream_ends(group.get_node_count());
+    for (const auto [id, tail, head] : group.steps) {
+      if (hulls[id].begin < upstream_ends[tail]) return 1;
+      upstream_ends[head] = std::max({upstream_ends[head], upstream_ends[tail], hulls[id].end});
     }
     return 0;
   };
-  return std::ranges::max(map_target_groups(graph, count_descents)) == 0;
+  return std::ranges::max(map_path_groups(graph, count_descents)) == 0;
 }
 
 bool has_overlapping_slices(const ContextGraph& graph, std::span<const SliceMask> masks) {
-  std::atomic<bool> has_found = false;
-  map_target_groups(graph, [&](std::span<const RouterId> targets) {
-    SliceMasks downstream_masks(graph.get_vertex_count());
-    for (const RouterId target : targets) {
-      if (has_found) break;
-      std::ranges::fill(downstream_masks, SliceMask());
-      SliceMask overlap;
-      for (const ContextId id : graph.get_contexts_toward(target)) {
-        const ContextArc arc = graph.get_arc(id);
-        overlap |= masks[id] & downstream_masks[arc.head];
-        downstream_masks[arc.tail] |= masks[id] | downstream_masks[arc.head];
-      }
-      if (!overlap.is_empty()) has_found = true;
+  const auto count_overlaps = [&](const PathGroup& group) {
+    SliceMasks upstream_masks(group.get_node_count());
+    SliceMask overlap;
+    for (const auto [id, tail, head] : group.steps) {
+      overlap |= masks[id] & upstream_masks[tail];
+      upstream_masks[head] |= masks[id] | upstream_masks[tail];
     }
-    return 0;
-  });
-  return has_found;
+    return overlap.count_slices();
+  };
+  return std::ranges::max(map_path_groups(graph, count_overlaps)) > 0;
 }
 
 }  // namespace
 
 SliceMasks unite_path_masks(const ContextGraph& graph, std::span<const SliceMask> masks,
                             Direction direction) {
-  const auto unite_group = [&](std::span<const RouterId> targets) {
+  const auto unite_group = [&](const PathGroup& group) {
     SliceMasks unions(graph.get_routed_count());
-    SliceMasks vertex_masks(graph.get_vertex_count());
-    const auto propagate_mask = [&](ContextId id, VertexId from, VertexId to) {
-      const SliceMask mask = vertex_masks[from];
+    SliceMasks node_masks(group.get_node_count());
+    const auto propagate_mask = [&](ContextId id, PathNode from, PathNode to) {
+      const SliceMask mask = node_masks[from];
       unions[id] |= mask;
-      vertex_masks[to] |= mask | masks[id];
+      node_masks[to] |= mask | masks[id];
     };
-    for (const RouterId target : targets) {
-      std::ranges::fill(vertex_masks, SliceMask());
-      const std::span<const ContextId> ids = graph.get_contexts_toward(target);
-      if (direction == Direction::kDownstream) {
-        for (const ContextId id : ids) {
-          propagate_mask(id, graph.get_arc(id).head, graph.get_arc(id).tail);
-        }
-      } else {
-        for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
-          propagate_mask(*id, graph.get_arc(*id).tail, graph.get_arc(*id).head);
-        }
-      }
+    if (direction == Direction::kUpstream) {
+      for (const auto [id, tail, head] : group.steps) propagate_mask(id, tail, head);
+    } else {
+      for (auto step = group.steps.rbegin(); step != group.steps.rend(); ++step)
+        propagate_mask(step->id, step->head, step->tail);
     }
     return unions;
   };
-  return combine_parts(graph.get_threads(), map_target_groups(graph, unite_group), std::bit_or());
+  return combine_parts(graph.get_threads(), map_path_groups(graph, unite_group), std::bit_or());
 }
 
 bool has_overlap(const ContextGraph& graph, const RangesByContext& ranges) {
@@ -89,6 +69,13 @@ bool has_overlap(const ContextGraph& graph, const RangesByContext& ranges) {
     if (has_overlapping_slices(graph, masks)) return true;
   }
   return false;
+}
+
+bool has_overlap(const ContextGraph& graph, const IndexedRanges& ranges) {
+  for (ContextId id = 0; id < graph.get_routed_count(); ++id) {
+    if (!ranges.has_whole_slices(id)) return has_overlap(graph, ranges.get_ranges());
+  }
+  return has_overlapping_slices(graph, ranges.get_masks());
 }
 
 void restore_frozen_ranges(const PlanningProblem& problem, RangesByContext& ranges) {

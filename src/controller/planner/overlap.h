@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "controller/planner/slice_masks.h"
+#include "controller/planner/indexed_ranges.h"
 
 namespace flowstitch::controller {
 
@@ -16,6 +16,7 @@ SliceMasks unite_path_masks(const ContextGraph& graph, std::span<const SliceMask
                             Direction direction);
 
 bool has_overlap(const ContextGraph& graph, const RangesByContext& ranges);
+bool has_overlap(const ContextGraph& graph, const IndexedRanges& ranges);
 
 // Gives frozen routers their current ranges. The other contexts on their paths lose those hashes.
 // If a route change has put two frozen owners on one path, the downstream one loses them.

@@ -21,11 +21,24 @@ void visit_indexes(const ThreadOptions& threads, size_t count, const Visitor& vi
   });
 }
 
-// Returns the results of `compute(targets)` for groups of targets that hold each edge router once.
+// Calls `visit(router)` for each router, in any order and on any thread.
+template <typename Visitor>
+void visit_routers(const ContextGraph& graph, const Visitor& visit) {
+  constexpr size_t kChunkSize = 4;  // Routers with many contexts tend to have adjacent ids.
+  const size_t count = graph.get_router_count();
+  run_pooled_tasks((count + kChunkSize - 1) / kChunkSize, graph.get_threads(),
+                   [&](size_t chunk, size_t) {
+                     const size_t end = std::min(count, (chunk + 1) * kChunkSize);
+                     for (size_t router = chunk * kChunkSize; router < end; ++router)
+                       visit(static_cast<RouterId>(router));
+                   });
+}
+
+// Returns the results of `compute(group)` for all path groups.
 template <typename Function>
-auto map_target_groups(const ContextGraph& graph, const Function& compute) {
-  const std::vector<std::vector<RouterId>>& groups = graph.get_target_groups();
-  std::vector<decltype(compute(std::span<const RouterId>()))> results(groups.size());
+auto map_path_groups(const ContextGraph& graph, const Function& compute) {
+  const std::vector<PathGroup>& groups = graph.get_path_groups();
+  std::vector<decltype(compute(groups[0]))> results(groups.size());
   run_pooled_tasks(groups.size(), graph.get_threads(),
                    [&](size_t group, size_t) { results[group] = compute(groups[group]); });
   return results;

@@ -25,7 +25,7 @@ class SuffixCoverage {
     egress_ = graph_.get_egress_vertex(target);
     std::ranges::fill(coverages_, kUnreachable);
     coverages_[egress_] = 0;
-    for (const ContextId id : graph_.get_contexts_toward(target)) {
+    for (const ContextId id : graph_.list_contexts_toward(target)) {
       const ContextArc arc = graph_.get_arc(id);
       const double coverage = widths_[id] + coverages_[arc.head];
       if (coverage < coverages_[arc.tail]) {
@@ -69,27 +69,19 @@ std::pair<double, double> compute_min_coverages(const ContextGraph& graph,
                                                 std::span<const double> second_widths) {
   using Pair = double __attribute__((vector_size(2 * sizeof(double))));
   const auto get_minimum = [](Pair left, Pair right) { return left < right ? left : right; };
-  std::vector<Pair> widths(first_widths.size());
-  for (ContextId id = 0; id < widths.size(); ++id)
-    widths[id] = Pair{first_widths[id], second_widths[id]};
-  const auto search_group = [&](std::span<const RouterId> targets) {
-    std::vector<Pair> suffixes(graph.get_vertex_count());
-    Pair minimum = {1, 1};
-    for (const RouterId target : targets) {
-      std::ranges::fill(suffixes, Pair{kUnreachable, kUnreachable});
-      suffixes[graph.get_egress_vertex(target)] = Pair{0, 0};
-      for (const ContextId id : graph.get_contexts_toward(target)) {
-        const ContextArc arc = graph.get_arc(id);
-        suffixes[arc.tail] = get_minimum(suffixes[arc.tail], widths[id] + suffixes[arc.head]);
-      }
-      for (const RouterId source : graph.get_endpoints().edge_routers) {
-        minimum = get_minimum(minimum, suffixes[graph.get_ingress_vertex(source)]);
-      }
+  const auto search_group = [&](const PathGroup& group) {
+    std::vector<Pair> prefixes(graph.get_router_count(), Pair{0, 0});
+    prefixes.resize(group.get_node_count(), Pair{kUnreachable, kUnreachable});
+    for (const auto [id, tail, head] : group.steps) {
+      const Pair widths = {first_widths[id], second_widths[id]};
+      prefixes[head] = get_minimum(prefixes[head], prefixes[tail] + widths);
     }
+    Pair minimum = {1, 1};
+    for (const PathNode node : group.egress_nodes) minimum = get_minimum(minimum, prefixes[node]);
     return std::pair<double, double>(double{minimum[0]}, double{minimum[1]});
   };
   std::pair<double, double> minimums(1, 1);
-  for (const auto& [first, second] : map_target_groups(graph, search_group)) {
+  for (const auto& [first, second] : map_path_groups(graph, search_group)) {
     minimums = {std::min(minimums.first, first), std::min(minimums.second, second)};
   }
   return minimums;
@@ -122,33 +114,26 @@ std::vector<double> compute_soft_minimum_gradient(const ContextGraph& graph,
   visit_indexes(graph.get_threads(), widths.size(),
                 [&](size_t id) { factors[id] = std::exp(-widths[id] / scale); });
   // The result has one more element, which is the weight of all paths.
-  const auto weigh_group = [&](std::span<const RouterId> targets) {
+  const auto weigh_group = [&](const PathGroup& group) {
     std::vector<double> weights(widths.size() + 1);
-    std::vector<double> prefix_sums(graph.get_vertex_count());
-    std::vector<double> suffix_sums(graph.get_vertex_count());
-    for (const RouterId target : targets) {
-      const std::span<const ContextId> ids = graph.get_contexts_toward(target);
-      std::ranges::fill(suffix_sums, 0);
-      suffix_sums[graph.get_egress_vertex(target)] = 1;
-      for (const ContextId id : ids) {
-        suffix_sums[graph.get_arc(id).tail] += factors[id] * suffix_sums[graph.get_arc(id).head];
-      }
-      std::ranges::fill(prefix_sums, 0);
-      for (const RouterId source : graph.get_endpoints().edge_routers) {
-        prefix_sums[graph.get_ingress_vertex(source)] = 1;
-        weights.back() += suffix_sums[graph.get_ingress_vertex(source)];
-      }
-      for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
-        const ContextArc arc = graph.get_arc(*id);
-        const double weight = prefix_sums[arc.tail] * factors[*id];
-        prefix_sums[arc.head] += weight;
-        weights[*id] += weight * suffix_sums[arc.head];
-      }
+    std::vector<double> prefix_sums(graph.get_router_count(), 1);
+    prefix_sums.resize(group.get_node_count());
+    for (const auto [id, tail, head] : group.steps)
+      prefix_sums[head] += prefix_sums[tail] * factors[id];
+    std::vector<double> suffix_sums(group.get_node_count());
+    for (const PathNode node : group.egress_nodes) {
+      suffix_sums[node] = 1;
+      weights.back() += prefix_sums[node];
+    }
+    for (auto step = group.steps.rbegin(); step != group.steps.rend(); ++step) {
+      const double weight = factors[step->id] * suffix_sums[step->head];
+      suffix_sums[step->tail] += weight;
+      weights[step->id] += weight * prefix_sums[step->tail];
     }
     return weights;
   };
   std::vector<double> gradient =
-      combine_parts(graph.get_threads(), map_target_groups(graph, weigh_group), std::plus());
+      combine_parts(graph.get_threads(), map_path_groups(graph, weigh_group), std::plus());
   const double weight_sum = gradient.back() + std::exp(-cap / scale);
   gradient.pop_back();
   for (double& weight : gradient) weight /= weight_sum;

@@ -55,15 +55,21 @@ void add_pair_paths(const ContextGraph& graph, const Routing& routing, const Dem
 PathSample draw_path_sample(const ContextGraph& graph, const Routing& routing,
                             const TrafficMatrix& matrix) {
   const std::vector<RouterId>& edge_routers = graph.get_endpoints().edge_routers;
+  const auto sum_flows = [&](const PathGroup& group) {
+    double count = 0;
+    for (const RouterId target : group.targets) {
+      for (const RouterId source : edge_routers) count += matrix.get_flow_count(source, target);
+    }
+    return count;
+  };
   double total_count = 0;
-  for (const RouterId target : edge_routers) {
-    for (const RouterId source : edge_routers) total_count += matrix.get_flow_count(source, target);
-  }
+  for (const double count : map_path_groups(graph, sum_flows)) total_count += count;
   PathSample sample;
   if (total_count == 0) return sample;
   const double paths_per_flow =
       kSampledPathsPerRouter * static_cast<double>(graph.get_router_count()) / total_count;
-  const auto draw_paths = [&](std::span<const RouterId> targets) {
+  const auto draw_paths = [&](const PathGroup& group) {
+    const std::vector<RouterId>& targets = group.targets;
     PathSample part;
     std::minstd_rand random(targets.empty() ? 1 : targets[0] + 1);
     double due_path_count = 0.5;  // Systematic sampling: one path per equal share of the flows.
@@ -78,7 +84,7 @@ PathSample draw_path_sample(const ContextGraph& graph, const Routing& routing,
     }
     return part;
   };
-  for (PathSample& part : map_target_groups(graph, draw_paths)) {
+  for (PathSample& part : map_path_groups(graph, draw_paths)) {
     std::ranges::move(part.planned_paths, std::back_inserter(sample.planned_paths));
     std::ranges::move(part.unplanned_paths, std::back_inserter(sample.unplanned_paths));
   }

@@ -1,6 +1,7 @@
 // One solve's input, indexed by ContextId.
 #pragma once
 
+#include <memory>
 #include <vector>
 
 #include "controller/planner/context_graph.h"
@@ -26,6 +27,9 @@ struct PlanningProblem {
   PlanningProblem(const ContextGraph& context_graph, const PlanInput& plan_input,
                   const RangeAssignment& assignment, const PlannerOptions& planner_options,
                   DeadlineCheck deadline);
+  PlanningProblem(const ContextGraph& context_graph, const PlanInput& plan_input,
+                  std::shared_ptr<const RangesByContext> ranges,
+                  const PlannerOptions& planner_options);
 
   bool is_expired() const { return deadline_check && deadline_check(); }
   RouterMode get_mode(ContextId id) const { return input.routers[graph.get_router(id)].mode; }
@@ -42,9 +46,11 @@ struct PlanningProblem {
   const PlanInput& input;
   PlannerOptions options;
   DeadlineCheck deadline_check;
+  std::vector<ContextId> load_ids;  // Parallel to PlanInput::loads; may be kNoContext.
   std::vector<double> flow_counts;  // Of the routed contexts.
   double total_flow_count = 0;      // Over the ingress contexts.
-  RangesByContext current_ranges;
+  std::shared_ptr<const RangesByContext> shared_ranges;  // Owns current_ranges.
+  const RangesByContext& current_ranges;
   bool has_current_ranges = false;
 };
 

@@ -18,19 +18,22 @@ void sort_unique_routers(std::vector<RouterId>& routers) {
   routers.erase(std::ranges::unique(routers).begin(), routers.end());
 }
 
-void add_flows_toward(const ContextGraph& graph, RouterId target,
-                      std::vector<double>& vertex_counts, std::vector<double>& context_counts) {
-  const std::span<const ContextId> ids = graph.get_contexts_toward(target);
-  for (size_t end = ids.size(); end > 0;) {
-    const VertexId tail = graph.get_arc(ids[end - 1]).tail;
-    size_t begin = end - 1;
-    while (begin > 0 && graph.get_arc(ids[begin - 1]).tail == tail) --begin;
-    const double flow_count = vertex_counts[tail] / static_cast<double>(end - begin);
-    for (const ContextId id : ids.subspan(begin, end - begin)) {
-      context_counts[id] += flow_count;
-      vertex_counts[graph.get_arc(id).head] += flow_count;
+// `nodes` lead to one target, and `node_counts` has the flows of the ingress nodes.
+void add_flows_toward(const PathGroup& group, std::span<const PathNode> nodes,
+                      std::vector<double>& node_counts, std::vector<double>& step_counts) {
+  for (size_t begin = 0, end = 0; begin < nodes.size(); begin = end) {
+    const RouterId router = group.node_routers[nodes[begin]];
+    while (end < nodes.size() && group.node_routers[nodes[end]] == router) ++end;
+    const double share = 1.0 / static_cast<double>(end - begin);
+    for (const PathNode node : nodes.subspan(begin, end - begin)) {
+      double node_count = 0;
+      for (uint32_t index = group.first_steps[node]; index < group.first_steps[node + 1]; ++index) {
+        const double flow_count = share * node_counts[group.steps[index].tail];
+        step_counts[index] += flow_count;
+        node_count += flow_count;
+      }
+      node_counts[node] = node_count;
     }
-    end = begin;
   }
 }
 
@@ -39,17 +42,21 @@ void add_flows_toward(const ContextGraph& graph, RouterId target,
 std::vector<double> route_ingress_flows(
     const ContextGraph& graph,
     const std::function<void(RouterId, std::span<double>)>& add_ingress_flows) {
-  const auto route_group = [&](std::span<const RouterId> targets) {
-    std::vector<double> vertex_counts(graph.get_vertex_count());
-    std::vector<double> context_counts(graph.get_routed_count());
-    for (const RouterId target : targets) {
-      std::ranges::fill(vertex_counts, 0);
-      add_ingress_flows(target, vertex_counts);
-      add_flows_toward(graph, target, vertex_counts, context_counts);
+  const auto route_group = [&](const PathGroup& group) {
+    std::vector<double> node_counts(group.get_node_count());
+    std::vector<double> step_counts(group.steps.size());
+    const std::span source_counts = std::span(node_counts).first(graph.get_router_count());
+    for (size_t index = 0; index < group.targets.size(); ++index) {
+      std::ranges::fill(source_counts, 0);
+      add_ingress_flows(group.targets[index], source_counts);
+      add_flows_toward(group, group.get_nodes_toward(index), node_counts, step_counts);
     }
+    std::vector<double> context_counts(graph.get_routed_count());
+    for (size_t index = 0; index < step_counts.size(); ++index)
+      context_counts[group.steps[index].id] += step_counts[index];
     return context_counts;
   };
-  return combine_parts(graph.get_threads(), map_target_groups(graph, route_group), std::plus());
+  return combine_parts(graph.get_threads(), map_path_groups(graph, route_group), std::plus());
 }
 
 void RouteCache::set_topology(const Topology& topology) {
@@ -74,7 +81,7 @@ void RouteCache::build_graph(const Topology& topology, PathEndpoints endpoints) 
   finder_.reset();
   has_conflicts_ = false;
   has_too_many_conflicts_ = false;
-  graph_.emplace(topology, *routing_, std::move(endpoints), thread_count_);
+  graph_ = std::make_shared<const ContextGraph>(topology, *routing_, std::move(endpoints), thread_count_);
 }
 
 const ContextGraph& RouteCache::get_graph(const PlanInput& input) {
@@ -141,9 +148,9 @@ std::vector<ContextLoad> RouteCache::compute_context_loads(const Topology& topol
   const AdjacencyLists<Demand> demands_by_target(topology.get_router_count(), [&](const auto& add) {
     for (const Demand& demand : demands) add(demand.target, demand);
   });
-  const auto add_demands = [&](RouterId target, std::span<double> vertex_counts) {
+  const auto add_demands = [&](RouterId target, std::span<double> source_counts) {
     for (const Demand& demand : demands_by_target[target]) {
-      vertex_counts[graph_->get_ingress_vertex(demand.source)] += demand.flow_count;
+      source_counts[demand.source] += demand.flow_count;
     }
   };
   return list_context_loads(*graph_, route_ingress_flows(*graph_, add_demands));

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <algorithm>
+#include <memory>
 #include <optional>
 
 #include "controller/planner/conflict_graph.h"
@@ -11,7 +12,7 @@
 namespace flowstitch::controller {
 
 // Returns the flows on each routed context, which divide equally among next hops.
-// `add_ingress_flows(target, vertex_counts)` adds the flows for `target` to the ingress vertices.
+// `add_ingress_flows(target, source_counts)` adds the flows from each router to `target`.
 std::vector<double> route_ingress_flows(
     const ContextGraph& graph,
     const std::function<void(RouterId, std::span<double>)>& add_ingress_flows);
@@ -24,7 +25,9 @@ class RouteCache {
   // Throws InputError if `input` is invalid.
   const ContextGraph& get_graph(const PlanInput& input);
   const ContextGraph& get_graph(const Topology& topology, PathEndpoints endpoints);
-  const ContextGraph& get_latest_graph() const { return graph_.value(); }
+  const ContextGraph& get_latest_graph() const { return *graph_; }
+  // The latest graph, which later calls then leave valid.
+  std::shared_ptr<const ContextGraph> share_latest_graph() const { return graph_; }
   const Routing& get_latest_routing() const { return routing_.value(); }
 
   // For the latest graph. Returns nullptr where ConflictFinder::find_conflicts fails.
@@ -43,7 +46,7 @@ class RouteCache {
   size_t thread_count_;
   std::vector<Link> links_;
   std::optional<Routing> routing_;
-  std::optional<ContextGraph> graph_;
+  std::shared_ptr<const ContextGraph> graph_;
   std::optional<ConflictFinder> finder_;
   ConflictGraph conflicts_;
   bool has_conflicts_ = false;  // Of all contexts.

@@ -1,5 +1,7 @@
 #include "controller/planner/router_cost.h"
 
+#include "controller/planner/parallel_passes.h"
+
 namespace flowstitch::controller {
 namespace {
 
@@ -66,12 +68,12 @@ CostModel make_forecast_cost_model(const PlanningProblem& problem, const Forecas
   CostModel model{.contexts = std::vector<ContextForecast>(problem.graph.get_context_count()),
                   .extra_record_cost = forecast.extra_record_cost};
   if (!forecast.holdings.empty()) model.holdings.resize(model.contexts.size());
-  for (size_t index = 0; index < forecast.contexts.size(); ++index) {
-    const ContextId id = problem.graph.find_context(problem.input.loads[index].context);
-    if (id == kNoContext) continue;
+  visit_indexes(problem.graph.get_threads(), forecast.contexts.size(), [&](size_t index) {
+    const ContextId id = problem.load_ids[index];
+    if (id == kNoContext) return;
     model.contexts[id] = forecast.contexts[index];
     if (!forecast.holdings.empty()) model.holdings[id] = forecast.holdings[index];
-  }
+  });
   for (size_t router = 0; router < problem.input.routers.size(); ++router) {
     model.routers.emplace_back(problem.input.routers[router], forecast.committed_counts[router],
                                forecast.relative_error);

@@ -39,22 +39,26 @@ SliceLoads::SliceLoads(const ControlObjective& objective, const RangesByContext&
       path_values_(graph_.get_router_count()),
       path_weights_(masks.size()),
       decay_integrals_(2 * kSliceCount + 1) {
-  for (ContextId id = 0; id < masks.size(); ++id) {
-    const SliceSet owned(masks[id]);
-    owned_counts_[id] = static_cast<int16_t>(owned.count);
-    pattern_counts_[id] = static_cast<int16_t>((masks[id] & ~cut_mask).count_slices());
-    uncounted_widths_[id] = objective.compute_uncounted_width(id, masks[id] & ~cut_mask);
-    state_.tables[graph_.get_router(id)].load.add_load(
-        objective.compute_context_load(id, owned.count * kSliceWidth,
-                                       compute_moved_width(id, owned),
-                                       objective.count_unheld_flows(id, masks[id])),
-        1);
-  }
-  for (ContextId id = masks.size(); id < ranges.size(); ++id) {
-    if (objective.get_cost_model().contexts[id].remaining_counts.next == 0) continue;
-    state_.tables[graph_.get_router(id)].load.add_load(
-        objective.compute_context_load(id, compute_hash_share(ranges[id]), 0), 1);
-  }
+  visit_routers(graph_, [&](RouterId router) {
+    TableLoad load;
+    const auto [first_id, end_id] = graph_.get_routed_interval(router);
+    for (ContextId id = first_id; id < end_id; ++id) {
+      const SliceSet owned(masks[id]);
+      owned_counts_[id] = static_cast<int16_t>(owned.count);
+      pattern_counts_[id] = static_cast<int16_t>((masks[id] & ~cut_mask).count_slices());
+      uncounted_widths_[id] = objective.compute_uncounted_width(id, masks[id] & ~cut_mask);
+      load.add_load(objective.compute_context_load(id, owned.count * kSliceWidth,
+                                                   compute_moved_width(id, owned),
+                                                   objective.count_unheld_flows(id, masks[id])),
+                    1);
+    }
+    const auto [first_spare_id, end_spare_id] = graph_.get_spare_interval(router);
+    for (ContextId id = first_spare_id; id < end_spare_id; ++id) {
+      if (objective.get_cost_model().contexts[id].remaining_counts.next == 0) continue;
+      load.add_load(objective.compute_context_load(id, compute_hash_share(ranges[id]), 0), 1);
+    }
+    state_.tables[router].load = load;
+  });
   update_multipliers(0);
 }
 
@@ -84,17 +88,13 @@ void SliceLoads::update_multipliers(double step) {
 void SliceLoads::update_path_weights(double path_scale) {
   const double cap = objective_.get_problem().options.min_coverage_cap;
   if (cap == 0) return;
-  const auto visit_routers = [&](const auto& visit) {
-    run_pooled_tasks(state_.tables.size(), graph_.get_threads(), [&](size_t router, size_t) {
-      visit(static_cast<RouterId>(router), graph_.get_routed_interval(router));
-    });
-  };
   std::vector<double> widths(path_weights_.size());
-  visit_routers([&](RouterId router, std::pair<ContextId, ContextId> ids) {
+  visit_routers(graph_, [&](RouterId router) {
+    const auto [first_id, end_id] = graph_.get_routed_interval(router);
     const double shed_share = prices_ != nullptr ? 0
                                                  : 1 - objective_.compute_retained_share(
                                                            router, state_.tables[router].load);
-    for (ContextId id = ids.first; id < ids.second; ++id) {
+    for (ContextId id = first_id; id < end_id; ++id) {
       widths[id] = objective_.is_exempt(id)
                        ? 1
                        : kSliceWidth * (pattern_counts_[id] - shed_share * owned_counts_[id]) -
@@ -115,9 +115,10 @@ void SliceLoads::update_path_weights(double path_scale) {
   std::ranges::fill(state_.count_changes, 0);
   const double scale =
       objective_.get_forecast().worst_path_weight * std::max(objective_.get_flow_count(), 1.0);
-  visit_routers([&](RouterId router, std::pair<ContextId, ContextId> ids) {
+  visit_routers(graph_, [&](RouterId router) {
+    const auto [first_id, end_id] = graph_.get_routed_interval(router);
     double path_value = 0;
-    for (ContextId id = ids.first; id < ids.second; ++id) {
+    for (ContextId id = first_id; id < end_id; ++id) {
       if (!sharp_weights_.empty()) {
         path_weights_[id] += kSharpWeightShare * (sharp_weights_[id] - path_weights_[id]);
       }

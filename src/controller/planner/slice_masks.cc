@@ -7,7 +7,6 @@
 namespace flowstitch::controller {
 namespace {
 
-constexpr uint64_t kHashesPerSlice = kHashSpaceSize / kSliceCount;
 constexpr uint64_t kBucketCount = 4096;
 constexpr uint64_t kHashesPerBucket = kHashSpaceSize / kBucketCount;
 
@@ -67,10 +66,10 @@ std::vector<SliceGroup> SliceGroup::list_groups(std::span<const HashRanges> rang
   return groups;
 }
 
-SliceGroup SliceGroup::make_equal_slices(uint64_t offset) {
+SliceGroup SliceGroup::make_equal_slices() {
   std::vector<uint64_t> bounds;
   for (int slice = 0; slice <= kSliceCount; ++slice) {
-    bounds.push_back(slice * kHashesPerSlice + offset);
+    bounds.push_back(slice * kHashesPerSlice);
   }
   return SliceGroup(bounds);
 }
@@ -116,8 +115,21 @@ double SliceGroup::compute_share(const SliceMask& mask) const {
   return static_cast<double>(hash_count) / kHashSpaceSize;
 }
 
+SliceMask round_to_slices(const HashRanges& ranges) {
+  const auto count_middles_before = [](uint64_t hash) {
+    return static_cast<int>((hash + kHashesPerSlice / 2 - 1) / kHashesPerSlice);
+  };
+  SliceMask mask;
+  for (const auto& [begin, end] : ranges)
+    mask |= SliceMask::make_interval(count_middles_before(begin), count_middles_before(end));
+  return mask;
+}
+
 SliceMasks round_to_slices(std::span<const HashRanges> ranges, const ThreadOptions& threads) {
-  return SliceGroup::make_equal_slices(kHashesPerSlice / 2).compute_masks(ranges, threads);
+  SliceMasks masks(ranges.size());
+  visit_indexes(threads, ranges.size(),
+                [&](size_t index) { masks[index] = round_to_slices(ranges[index]); });
+  return masks;
 }
 
 }  // namespace flowstitch::controller

@@ -11,6 +11,7 @@
 namespace flowstitch::controller {
 
 inline constexpr int kSliceCount = 256;
+inline constexpr uint64_t kHashesPerSlice = kHashSpaceSize / kSliceCount;
 
 // Unlike std::bitset, it can find runs of equal bits.
 class alignas(kSliceCount / 8) SliceMask {
@@ -92,8 +93,8 @@ class SliceGroup {
   // Returns groups that together hold all slices of `ranges`, in ascending order.
   static std::vector<SliceGroup> list_groups(std::span<const HashRanges> ranges,
                                              const ThreadOptions& threads);
-  // kSliceCount slices of equal width, the first of which begins at `offset`.
-  static SliceGroup make_equal_slices(uint64_t offset = 0);
+  // kSliceCount slices of equal width.
+  static SliceGroup make_equal_slices();
 
   // A mask has the slices whose first hash its ranges contain.
   SliceMasks compute_masks(std::span<const HashRanges> ranges, const ThreadOptions& threads) const;
@@ -112,6 +113,7 @@ class SliceGroup {
 
 // Rounds to equal slices. A context gets those whose middle hash it owns, so rounding adds no gap
 // and no overlap.
+SliceMask round_to_slices(const HashRanges& ranges);
 SliceMasks round_to_slices(std::span<const HashRanges> ranges, const ThreadOptions& threads);
 
 }  // namespace flowstitch::controller

@@ -61,7 +61,8 @@ SlicePlan solve_slices(const PlanningProblem& problem, const SolveClock& clock, 
                        const RangesByContext& start, bool is_start_refined) {
   const Forecast forecast = make_search_forecast(problem);
   const PathSample no_paths;
-  const ControlObjective objective(problem, forecast, {}, problem.flow_counts, no_paths);
+  const IndexedRanges no_ranges(problem.graph, RangesByContext(problem.graph.get_context_count()));
+  const ControlObjective objective(problem, forecast, no_ranges, problem.flow_counts, no_paths);
   BudgetPrices prices(problem);
   int length = is_start_refined ? 1 : kFirstRunLength;
   prices.set_stiffness(kStiffnessPerRun * kSliceCount / length);

@@ -8,7 +8,6 @@
 #include "controller/planner/level_plan.h"
 #include "controller/planner/overlap.h"
 #include "controller/planner/parallel_passes.h"
-#include "controller/planner/union_coverage.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -18,26 +17,22 @@ constexpr double kMaxNeighborUtilization = 0.9;
 
 // For each routed context, the slices that have no owner on some path through it.
 SliceMasks find_ownerless_slices(const ContextGraph& graph, std::span<const SliceMask> masks) {
-  const auto search_group = [&](std::span<const RouterId> targets) {
+  const auto search_group = [&](const PathGroup& group) {
+    SliceMasks downstream_masks(group.get_node_count());
+    for (const PathNode node : group.egress_nodes) downstream_masks[node] = ~SliceMask();
+    for (auto step = group.steps.rbegin(); step != group.steps.rend(); ++step)
+      downstream_masks[step->tail] |= downstream_masks[step->head] & ~masks[step->id];
+    SliceMasks upstream_masks(graph.get_router_count(), ~SliceMask());
+    upstream_masks.resize(group.get_node_count());
     SliceMasks ownerless_masks(graph.get_routed_count());
-    SliceMasks downstream_masks;
-    SliceMasks upstream_masks;
-    for (const RouterId target : targets) {
-      compute_uncovered_masks(graph, target, masks, downstream_masks);
-      upstream_masks.assign(graph.get_vertex_count(), SliceMask());
-      for (const RouterId source : graph.get_endpoints().edge_routers)
-        upstream_masks[graph.get_ingress_vertex(source)] = ~SliceMask();
-      const std::span<const ContextId> ids = graph.get_contexts_toward(target);
-      for (auto id = ids.rbegin(); id != ids.rend(); ++id) {
-        const ContextArc arc = graph.get_arc(*id);
-        const SliceMask uncovered_mask = upstream_masks[arc.tail] & ~masks[*id];
-        upstream_masks[arc.head] |= uncovered_mask;
-        ownerless_masks[*id] |= uncovered_mask & downstream_masks[arc.head];
-      }
+    for (const auto [id, tail, head] : group.steps) {
+      const SliceMask uncovered_mask = upstream_masks[tail] & ~masks[id];
+      upstream_masks[head] |= uncovered_mask;
+      ownerless_masks[id] |= uncovered_mask & downstream_masks[head];
     }
     return ownerless_masks;
   };
-  return combine_parts(graph.get_threads(), map_target_groups(graph, search_group), std::bit_or());
+  return combine_parts(graph.get_threads(), map_path_groups(graph, search_group), std::bit_or());
 }
 
 bool needs_replacement(const ContextGraph& graph, const Context& context) {
@@ -177,8 +172,9 @@ RangeAssignment find_unreplaced_ranges(const ContextGraph& graph, const RangeAss
 bool return_unreplaced_ranges(const ContextGraph& graph, const PlannerOptions& options,
                               const std::set<RouterId>& indivisible_routers, PlanInput& network,
                               RangeAssignment& assignment, RangeAssignment& moved) {
-  PlanningProblem problem(graph, network, assignment, options, {});
-  RangesByContext& ranges = problem.current_ranges;
+  const auto shared_ranges = std::make_shared<RangesByContext>(index_ranges(graph, assignment));
+  const PlanningProblem problem(graph, network, shared_ranges, options);
+  RangesByContext& ranges = *shared_ranges;
   bool has_changed = false;
   // A context that loses a hash may have replaced another moved range. `moved` shrinks each time.
   while (!moved.empty()) {

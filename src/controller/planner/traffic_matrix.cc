@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <utility>
 
 #include "controller/planner/parallel_passes.h"
 #include "controller/planner/route_cache.h"
@@ -56,32 +57,34 @@ void TrafficMatrix::scale_to_loads(const ContextGraph& graph,
   visit_indexes(graph.get_threads(), log_ratios.size(), [&](size_t id) {
     log_ratios[id] = std::log((measured_counts[id] + 1) / (log_ratios[id] + 1));
   });
-  // Sums over all paths from a vertex to the target.
+  // Sums over all paths from a node to the target.
   struct PathSums {
     double path_count = 0;
     double context_count = 0;
     double log_ratio = 0;
   };
-  const std::vector<RouterId>& targets = graph.get_endpoints().edge_routers;
-  std::vector<std::vector<PathSums>> thread_sums(graph.get_threads().thread_count);
-  run_pooled_tasks(targets.size(), graph.get_threads(), [&](size_t index, size_t thread) {
-    const RouterId target = targets[index];
-    std::vector<PathSums>& sums = thread_sums[thread];
-    sums.assign(graph.get_vertex_count(), PathSums());
-    sums[graph.get_egress_vertex(target)].path_count = 1;
-    for (const ContextId id : graph.get_contexts_toward(target)) {
-      const PathSums head = sums[graph.get_arc(id).head];
-      PathSums& tail = sums[graph.get_arc(id).tail];
-      tail.path_count += head.path_count;
-      tail.context_count += head.context_count + head.path_count;
-      tail.log_ratio += head.log_ratio + head.path_count * log_ratios[id];
+  map_path_groups(graph, [&](const PathGroup& group) {
+    std::vector<PathSums> sums(group.get_node_count());
+    for (size_t index = 0; index < group.targets.size(); ++index) {
+      const std::span<const PathNode> nodes = group.get_nodes_toward(index);
+      sums[group.egress_nodes[index]].path_count = 1;
+      for (auto node = nodes.rbegin(); node != nodes.rend(); ++node) {
+        const PathSums head = std::exchange(sums[*node], {});
+        for (const PathStep& step : group.get_steps_to(*node)) {
+          PathSums& tail = sums[step.tail];
+          tail.path_count += head.path_count;
+          tail.context_count += head.context_count + head.path_count;
+          tail.log_ratio += head.log_ratio + head.path_count * log_ratios[step.id];
+        }
+      }
+      for (const RouterId source : graph.get_endpoints().edge_routers) {
+        const PathSums pair = std::exchange(sums[source], {});
+        if (pair.path_count == 0) continue;
+        flow_counts_[group.targets[index] * router_count_ + source] *=
+            std::exp(static_cast<float>(pair.log_ratio / pair.context_count));
+      }
     }
-    for (const RouterId source : graph.get_endpoints().edge_routers) {
-      const PathSums& pair = sums[graph.get_ingress_vertex(source)];
-      if (pair.path_count == 0) continue;
-      flow_counts_[target * router_count_ + source] *=
-          std::exp(static_cast<float>(pair.log_ratio / pair.context_count));
-    }
+    return 0;
   });
 }
 
@@ -111,9 +114,9 @@ void TrafficMatrix::fit_loads(const ContextGraph& graph, std::span<const double>
 }
 
 std::vector<double> TrafficMatrix::route_flows(const ContextGraph& graph) const {
-  return route_ingress_flows(graph, [&](RouterId target, std::span<double> vertex_counts) {
+  return route_ingress_flows(graph, [&](RouterId target, std::span<double> source_counts) {
     for (const RouterId source : graph.get_endpoints().edge_routers) {
-      vertex_counts[graph.get_ingress_vertex(source)] = get_flow_count(source, target);
+      source_counts[source] = get_flow_count(source, target);
     }
   });
 }

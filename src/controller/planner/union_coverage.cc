@@ -7,18 +7,18 @@
 #include "controller/planner/slice_masks.h"
 
 namespace flowstitch::controller {
+namespace {
 
+// Sets, for each vertex, the slices that have no owner on some path from it to `target`.
 void compute_uncovered_masks(const ContextGraph& graph, RouterId target,
                              std::span<const SliceMask> masks, SliceMasks& uncovered_masks) {
   uncovered_masks.assign(graph.get_vertex_count(), SliceMask());
   uncovered_masks[graph.get_egress_vertex(target)] = ~SliceMask();
-  for (const ContextId id : graph.get_contexts_toward(target)) {
+  for (const ContextId id : graph.list_contexts_toward(target)) {
     const ContextArc arc = graph.get_arc(id);
     uncovered_masks[arc.tail] |= uncovered_masks[arc.head] & ~masks[id];
   }
 }
-
-namespace {
 
 // Both kinds of matrix are indexed by target * router_count + source.
 std::vector<double> compute_uncovered_shares(const ContextGraph& graph,

@@ -14,8 +14,4 @@ struct UnionCoverage {
 // bound. Pairs are weighted by PlanInput::demands, or by a gravity model if there are none.
 UnionCoverage compute_union_coverage(const PlanningProblem& problem, const RangesByContext& ranges);
 
-// Sets, for each vertex, the slices that have no owner on some path from it to `target`.
-void compute_uncovered_masks(const ContextGraph& graph, RouterId target,
-                             std::span<const SliceMask> masks, SliceMasks& uncovered_masks);
-
 }  // namespace flowstitch::controller

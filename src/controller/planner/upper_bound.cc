@@ -29,7 +29,7 @@ constexpr double kAveragingStep = 0.2;
 std::vector<double> count_enclosed_flows(const ContextGraph& graph,
                                          const AdjacencyLists<Demand>& demands_by_target,
                                          const std::vector<uint8_t>& is_member) {
-  const auto count_group = [&](std::span<const RouterId> targets) {
+  const auto count_group = [&](const PathGroup& group) {
     struct Vertex {
       double context_count = 0;
       double enclosed_count = 0;  // The sum over those contexts of the share that stays enclosed.
@@ -39,11 +39,11 @@ std::vector<double> count_enclosed_flows(const ContextGraph& graph,
     };
     std::vector<double> counts(graph.get_router_count() + 1);
     std::vector<Vertex> vertices;
-    for (const RouterId target : targets) {
+    for (const RouterId target : group.targets) {
       if (!is_member[target]) continue;
       vertices.assign(graph.get_vertex_count(), {});
       vertices[graph.get_egress_vertex(target)] = {1, 1};
-      const std::span<const ContextId> ids = graph.get_contexts_toward(target);
+      const std::vector<ContextId> ids = graph.list_contexts_toward(target);
       for (const ContextId id : ids) {
         const auto [tail, head] = graph.get_arc(id);
         vertices[tail].context_count += 1;
@@ -64,7 +64,7 @@ std::vector<double> count_enclosed_flows(const ContextGraph& graph,
     }
     return counts;
   };
-  return combine_parts(graph.get_threads(), map_target_groups(graph, count_group), std::plus());
+  return combine_parts(graph.get_threads(), map_path_groups(graph, count_group), std::plus());
 }
 
 // The flows that never leave a set of routers must fit into its tables. Starting with all routers,

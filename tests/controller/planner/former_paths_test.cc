@@ -86,7 +86,9 @@ TEST(FormerPaths, FindsTheOverlapsOnAllEarlierRoutes) {
         draw_assignment(routes.get_latest_graph(), has_equal_slices ? 256 : 1000, seed);
     OverlapsByContext former = list_path_overlaps(topologies, network.demands, assignment);
     OverlapsByContext present = list_path_overlaps({network.topology}, network.demands, assignment);
-    const RangeAssignment overlaps = paths.find_overlaps(assignment, {});
+    const ContextGraph& graph = routes.get_latest_graph();
+    const IndexedRanges indexed(graph, index_ranges(graph, assignment));
+    const RangeAssignment overlaps = paths.find_overlaps(graph, indexed);
     for (const auto& [context, ranges] : assignment) {
       const HashRanges expected = subtract_ranges(former[context.pack()], present[context.pack()]);
       const HashRanges& found = find_context_ranges(overlaps, context);
@@ -96,7 +98,7 @@ TEST(FormerPaths, FindsTheOverlapsOnAllEarlierRoutes) {
       overlap_count += expected.size();
     }
     paths.keep_changes(4, 5);
-    EXPECT_TRUE(paths.find_overlaps(assignment, {}).empty());
+    EXPECT_TRUE(paths.find_overlaps(graph, indexed).empty());
   }
   EXPECT_GT(overlap_count, 100);
 }
