@@ -105,7 +105,7 @@ void time_events(const TestNetwork& base, Planner& offline, const Plan& current)
       if (demand.source == source) demand.flow_count *= kSurgeFactor;
     }
     planner.set_topology(base.topology);
-    planner.prepare_search();
+    planner.prepare_search({});
     const ControlInput surge = make_control_input(offline, network, current);
     timer.time_call("surge: fit", [&] { planner.fit_traffic(surge.network.loads); });
     planner.assess_current_plan(surge);

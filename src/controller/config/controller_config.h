@@ -15,6 +15,7 @@ namespace flowstitch::controller {
 
 struct ControllerConfig {
   uint16_t index = 0;
+  uint16_t controller_count = 3;
   uint64_t incarnation = 0;  // The start time of the process.
   Timing timing;
   ShardLayout shards;

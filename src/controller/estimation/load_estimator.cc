@@ -5,6 +5,7 @@
 
 #include "controller/estimation/context_join.h"
 #include "controller/estimation/flow_conservation.h"
+#include "controller/planner/task_pool.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -48,8 +49,9 @@ double compute_appeared_share(double duration) {
   return std::log1p(kWaitRatio * duration) / std::log1p(kWaitRatio);
 }
 
-LoadEstimator::LoadEstimator(const Timing& timing, size_t router_count, bool has_prior)
-    : timing_(timing), routers_(router_count, {.has_estimates = has_prior}) {}
+LoadEstimator::LoadEstimator(const Timing& timing, size_t router_count, bool has_prior,
+                             const ThreadOptions& threads)
+    : timing_(timing), threads_(threads), routers_(router_count, {.has_estimates = has_prior}) {}
 
 void LoadEstimator::add_load(RouterId router_id, uint64_t incarnation, const pb::RouterLoad& load) {
   RouterEstimate& router = routers_[router_id];
@@ -209,11 +211,12 @@ std::vector<TrafficEstimate> LoadEstimator::list_traffic() const {
 }
 
 std::vector<TrafficEstimate> LoadEstimator::list_measured_traffic() const {
-  size_t context_count = 0;
-  for (const RouterEstimate& router : routers_) context_count += router.contexts.size();
-  std::vector<TrafficEstimate> traffic;
-  traffic.reserve(context_count);
-  for (RouterId router = 0; router < routers_.size(); ++router) {
+  std::vector<size_t> first_indexes = {0};
+  for (const RouterEstimate& router : routers_)
+    first_indexes.push_back(first_indexes.back() + router.contexts.size());
+  std::vector<TrafficEstimate> traffic(first_indexes.back());
+  run_pooled_tasks(routers_.size(), threads_, [&](size_t router, size_t /*thread*/) {
+    size_t index = first_indexes[router];
     const double phase = static_cast<double>(routers_[router].time_us % timing_.epoch_us) /
                          static_cast<double>(timing_.epoch_us);
     for (const auto& [hops, context] : routers_[router].contexts) {
@@ -232,9 +235,9 @@ std::vector<TrafficEstimate> LoadEstimator::list_measured_traffic() const {
       if (key.next == kDiscardHop || (is_router(key.next) && key.next == key.previous)) {
         rate = std::min<double>(rate, 2 * std::ranges::min(context.earlier_rates));
       }
-      traffic.push_back({key, rate, continued_count, unseen_count});
+      traffic[index++] = {key, rate, continued_count, unseen_count};
     }
-  }
+  });
   return traffic;
 }
 

@@ -7,6 +7,7 @@
 #include <span>
 #include <vector>
 
+#include "common/base/parallel.h"
 #include "common/protocol/control.h"
 #include "controller/config/controller_config.h"
 #include "controller/estimation/rate_filter.h"
@@ -56,7 +57,8 @@ struct ContextEstimate {
 class LoadEstimator {
  public:
   // Without `has_prior`, all estimates are zero until routers report traffic.
-  LoadEstimator(const Timing& timing, size_t router_count, bool has_prior);
+  LoadEstimator(const Timing& timing, size_t router_count, bool has_prior,
+                const ThreadOptions& threads = {});
 
   void add_load(RouterId router, uint64_t incarnation, const pb::RouterLoad& load);
 
@@ -102,6 +104,7 @@ class LoadEstimator {
   bool has_seen_epoch_start(const RouterEstimate& router, const ContextEstimate& context) const;
 
   Timing timing_;
+  ThreadOptions threads_;
   Epoch key_rotation_epoch_ = 0;
   std::vector<RouterEstimate> routers_;
 };

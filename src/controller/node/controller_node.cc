@@ -42,6 +42,7 @@ ControllerConfig complete_config(ControllerConfig config, const Deployment& depl
     throw InputError("--index is {}, but the deployment has {} controllers", config.index,
                      deployment.controllers.size());
   }
+  config.controller_count = deployment.controllers.size();
   config.timing = deployment.timing;
   config.shards = deployment.get_shard_layout();
   config.topology = load_initial_topology(deployment);

@@ -43,7 +43,8 @@ const RangeAssignment& HeldRanges::get_assignment(const VersionPointer& version)
     for (ContextRanges& entry : select_router_entries(assignment_, router))
       entry.ranges = HashRanges();
   });
-  if (std::ranges::none_of(changed_tables, [](const auto& table) { return table.has_value(); })) return assignment_;
+  if (std::ranges::none_of(changed_tables, [](const auto& table) { return table.has_value(); }))
+    return assignment_;
   RangeAssignment former_assignment = std::exchange(assignment_, {});
   assignment_.reserve(former_assignment.size());
   for (RouterId router = 0; router < router_count_; ++router) {
@@ -100,7 +101,8 @@ void HeldRanges::update_union(const RangeAssignment& newest, const RangeAssignme
                     [&](const ContextRanges& entry, const ContextRanges& lost_entry) {
                       HashRanges& ranges = (united++)->ranges;
                       ranges = entry.ranges;
-                      if (!lost_entry.ranges.empty()) ranges = unite_ranges(ranges, lost_entry.ranges);
+                      if (!lost_entry.ranges.empty())
+                        ranges = unite_ranges(ranges, lost_entry.ranges);
                     });
   });
 }

@@ -11,12 +11,14 @@
 
 namespace flowstitch::controller {
 
-pb::RangeTables encode_assignment(const RangeAssignment& assignment, RouterId router_count, const ThreadOptions& threads = {});
+pb::RangeTables encode_assignment(const RangeAssignment& assignment, RouterId router_count,
+                                  const ThreadOptions& threads = {});
 
 // Decodes only the tables that differ between two versions.
 class HeldRanges {
  public:
-  explicit HeldRanges(RouterId router_count, const ThreadOptions& threads = {}) : router_count_(router_count), threads_(threads) {}
+  explicit HeldRanges(RouterId router_count, const ThreadOptions& threads = {})
+      : router_count_(router_count), threads_(threads) {}
 
   // `versions` is ascending and not empty. Invalidates the results of all other methods.
   void set_versions(const std::vector<VersionPointer>& versions);

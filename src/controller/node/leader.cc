@@ -148,10 +148,14 @@ std::optional<Proposal> Leader::make_proposal(int64_t now_us, const RoutesPointe
   info.set_feed_incarnation(routes->update.incarnation());
   info.set_link_event_count(routes->update.event_count());
   *info.mutable_hash_keys() = choose_hash_keys(now_us);
+  // A rotation must supersede all ranges in force, so a version of this leader precedes it.
+  const bool delays_rotation =
+      schedules_rotation(get_newest_info(), info) && publisher_.may_lack_active_version();
+  if (delays_rotation) *info.mutable_hash_keys() = find_latest_hash_keys();
   assign_router_modes(now_us, proposal);
   proposal.cause = find_cause(get_newest_info(), info);
-  if (!proposal.cause && (is_blocked || info.withdrawn_version() != 0 || is_behind_routers() ||
-                          has_unreplaced_ranges(proposal.predecessor)))
+  if (!proposal.cause && (is_blocked || delays_rotation || info.withdrawn_version() != 0 ||
+                          is_behind_routers() || has_unreplaced_ranges(proposal.predecessor)))
     proposal.cause = VersionCause::kRestore;
   const bool follows_link_event =
       proposal.cause == VersionCause::kTopology && routes->update.event_count() != 0;
@@ -357,13 +361,13 @@ int64_t Leader::choose_cutover_us(int64_t now_us) const {
 
 // Routers hold greater numbers if both etcd and the collectors have lost their data.
 uint32_t Leader::choose_version_number(int64_t now_us) const {
-  uint32_t number = publisher_.get_last_number();
+  uint32_t number = publisher_.get_next_number();
   for (RouterId router = 0; router < config_.get_router_count(); ++router) {
-    number = std::max(number, routers_.get_state(router).newest_version);
+    number = std::max(number, routers_.get_state(router).newest_version + 1);
   }
   // A former leader can have saved further versions that no router has received. Each takes up to
   // two numbers.
-  return number + 1 + (publisher_.may_lack_numbers(now_us) ? 2 * kMaxActiveVersionCount : 0);
+  return number + (publisher_.may_lack_numbers(now_us) ? 2 * kMaxActiveVersionCount : 0);
 }
 
 std::optional<VersionCause> Leader::handle_plan(int64_t now_us, const Proposal& proposal,

@@ -56,6 +56,13 @@ bool is_next_event(const pb::TopologyUpdate& previous, const pb::TopologyUpdate&
          (previous.incarnation() == next.incarnation() ? previous.event_count() : 0) + 1;
 }
 
+// In a small network, waking other threads takes longer than the work.
+ThreadOptions choose_threads(const ControllerConfig& config) {
+  constexpr RouterId kMinParallelRouterCount = 128;
+  if (config.get_router_count() < kMinParallelRouterCount) return {};
+  return {static_cast<size_t>(std::max(config.planner.thread_count, 1))};
+}
+
 // The active versions that move ranges although no link event has forced them to.
 size_t count_optional_moves(const PlanRequest& request) {
   return std::ranges::count_if(
@@ -106,9 +113,9 @@ Replanner::Replanner(const ControllerConfig& config, DeadlineFactory start_deadl
     : config_(config),
       start_deadline_(std::move(start_deadline)),
       planner_(config.planner, config.get_router_count(), config.edge_routers, config.demands),
-      estimator_(config.timing, config.get_router_count(), !config.demands.empty()),
-      held_ranges_(config.get_router_count(),
- {static_cast<size_t>(std::max(config.planner.thread_count, 1))}),
+      estimator_(config.timing, config.get_router_count(), !config.demands.empty(),
+                 choose_threads(config)),
+      held_ranges_(config.get_router_count(), choose_threads(config)),
       schedule_(config.timing),
       topology_(config.topology) {
   for (const uint32_t budget : config.record_budgets) tables_.push_back({.record_budget = budget});
@@ -486,7 +493,8 @@ PlanResult Replanner::make_result(const AssessedPlan& plan, VersionCause cause) 
 }
 
 void Replanner::set_tables(const RangeAssignment& assignment, PlanResult& result) {
-  pb::RangeTables tables = encode_assignment(assignment, config_.get_router_count(), planner_.get_graph().get_threads());
+  pb::RangeTables tables =
+      encode_assignment(assignment, config_.get_router_count(), planner_.get_graph().get_threads());
   if (fences_) {
     fences_->add_former_tables(assignment, tables);
     result.unreplaced_routers =

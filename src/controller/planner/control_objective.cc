@@ -12,8 +12,8 @@
 namespace flowstitch::controller {
 
 ControlObjective::ControlObjective(const PlanningProblem& problem, const Forecast& forecast,
-                                   const IndexedRanges& held,
-                                   std::span<const double> model_counts, const PathSample& paths)
+                                   const IndexedRanges& held, std::span<const double> model_counts,
+                                   const PathSample& paths)
     : problem_(problem),
       forecast_(forecast),
       model_counts_(model_counts),
@@ -177,9 +177,8 @@ PlanAssessment ControlObjective::assess_ranges(const IndexedRanges& ranges,
     assessment.has_overflow |=
         std::max(offered.open, offered.next) > problem_.input.routers[router].record_budget;
     assessment.cost +=
-        flow_unit *
-        (weigh_epochs(committed * forecast_.distinct_share + load.flow_counts) -
-         compute_retained_count(router, load));
+        flow_unit * (weigh_epochs(committed * forecast_.distinct_share + load.flow_counts) -
+                     compute_retained_count(router, load));
   }
 
   const double open_min_coverage =
@@ -196,7 +195,8 @@ PlanAssessment ControlObjective::assess_ranges(const IndexedRanges& ranges,
     assessment.has_gap |= unplanned_path_gap > 0;
   }
   // Reports list a gap however narrow it is, and even if no sampled path has it.
-  assessment.has_gap = assessment.has_gap || has_uncovered_walk(problem_.graph, ranges.get_ranges());
+  assessment.has_gap =
+      assessment.has_gap || has_uncovered_walk(problem_.graph, ranges.get_ranges());
   if (assessment.has_gap) assessment.cost += kUncoveredWalkCost;
   return assessment;
 }

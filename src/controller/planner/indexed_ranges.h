@@ -1,5 +1,6 @@
-// The ranges of a plan by ContextId, with what assessments need of them. A plan of 1,000 routers has
-// about two million ranges, so these summaries are computed once, and kept while the ranges last.
+// The ranges of a plan by ContextId, with what assessments need of them. A plan of 1,000 routers
+// has about two million ranges, so these summaries are computed once, and kept while the ranges
+// last.
 #pragma once
 
 #include <memory>

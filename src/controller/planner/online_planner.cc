@@ -153,7 +153,8 @@ PlanInput OnlinePlanner::make_steady_input(const ControlInput& input) const {
     const ContextId id = get_graph().find_context(context);
     if (id < get_graph().get_routed_count() || id == kNoContext) continue;
     double& budget = steady.routers[context.router].record_budget;
-    budget = std::max(budget - flow_count * compute_hash_share(find_context_ranges(input.current, context)), 0.0);
+    budget = std::max(
+        budget - flow_count * compute_hash_share(find_context_ranges(input.current, context)), 0.0);
   }
   // No plan covers these flows, so they must not hold the minimum at 0.
   std::erase_if(steady.loads, [&](const ContextLoad& load) {

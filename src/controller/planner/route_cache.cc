@@ -81,7 +81,8 @@ void RouteCache::build_graph(const Topology& topology, PathEndpoints endpoints) 
   finder_.reset();
   has_conflicts_ = false;
   has_too_many_conflicts_ = false;
-  graph_ = std::make_shared<const ContextGraph>(topology, *routing_, std::move(endpoints), thread_count_);
+  graph_ = std::make_shared<const ContextGraph>(topology, *routing_, std::move(endpoints),
+                                                thread_count_);
 }
 
 const ContextGraph& RouteCache::get_graph(const PlanInput& input) {

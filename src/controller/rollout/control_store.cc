@@ -12,6 +12,7 @@ constexpr char kLeaderKey[] = "/flowstitch/v1/leader";
 constexpr char kRequestPrefix[] = "/flowstitch/v1/requests/";
 constexpr std::string_view kDrainPrefix = "/flowstitch/v1/requests/drain/";
 constexpr char kHashKeyRequestKey[] = "/flowstitch/v1/requests/hash-key";
+constexpr std::string_view kSkipPrefix = "/flowstitch/v1/requests/skips-number/";
 constexpr char kVersionPrefix[] = "/flowstitch/v1/versions/";
 // Sorts after the numbered chunks of its version. Its put is the commit.
 constexpr std::string_view kLastChunkName = "last";
@@ -35,6 +36,9 @@ OperatorRequests parse_requests(const EtcdResult& result) {
     } else if (key.starts_with(kDrainPrefix)) {
       requests.drained_routers.insert(
           static_cast<RouterId>(parse_number(key.substr(kDrainPrefix.size()))));
+    } else if (key.starts_with(kSkipPrefix)) {
+      requests.skipping_controllers.insert(
+          static_cast<uint16_t>(parse_number(key.substr(kSkipPrefix.size()))));
     }
   }
   return requests;
@@ -78,7 +82,10 @@ ControlStore::ControlStore(EtcdClient& etcd, uint16_t controller_index, int64_t 
 
 CampaignResult ControlStore::run_campaign(bool may_revoke) {
   end_term();
-  const EtcdResult leader = etcd_.run_transaction({.reads = {make_prefix_range(kLeaderKey)}});
+  const std::string skip_key = fmt::format("{}{:05}", kSkipPrefix, controller_index_);
+  const EtcdResult leader = etcd_.run_transaction(
+      {.reads = {make_prefix_range(kLeaderKey), make_prefix_range(skip_key)}});
+  if (!leader.values.contains(skip_key)) etcd_.run_transaction({.puts = {{skip_key, ""}}});
   for (const auto& [key, lease] : leader.leases) {
     const std::optional<EtcdLeaseTime> time = etcd_.read_lease_time(lease);
     if (time && time->was_renewed_in_last_second()) return {.has_seen_renewal = true};

@@ -14,6 +14,8 @@ namespace flowstitch::controller {
 struct OperatorRequests {
   std::set<RouterId> drained_routers;
   uint32_t hash_key_id = 0;  // 0 if no rotation was ever requested.
+  // The controllers that skip a number when they take over. Those of release 0.6.0 do not.
+  std::set<uint16_t> skipping_controllers;
 };
 
 void request_drain(EtcdClient& etcd, RouterId router, bool is_drained);

@@ -81,7 +81,17 @@ bool Publisher::accepts_version(int64_t now_us) const {
 }
 
 bool Publisher::may_lack_numbers(int64_t now_us) const {
-  return !has_new_version_ && !have_all_shards_answered(now_us);
+  return first_own_number_ == 0 && !have_all_shards_answered(now_us);
+}
+
+uint32_t Publisher::get_next_number() const {
+  return get_last_number() + (first_own_number_ == 0 && newest_version_ ? 2 : 1);
+}
+
+bool Publisher::may_lack_active_version() const {
+  const std::vector<VersionPointer>& sent = rollout_.get_versions();
+  return !sent.empty() &&
+         (first_own_number_ == 0 || sent.front()->get_number() < first_own_number_);
 }
 
 bool Publisher::has_unavailable_shard(int64_t now_us) const {
@@ -100,7 +110,7 @@ bool Publisher::has_unavailable_shard(int64_t now_us) const {
 }
 
 void Publisher::publish_version(const VersionPointer& version) {
-  has_new_version_ = true;
+  if (first_own_number_ == 0) first_own_number_ = version->get_number();
   commit_version(version);
 }
 
@@ -114,8 +124,23 @@ void Publisher::commit_version(const VersionPointer& version) {
   election_.commit_version(version, [this, version](int64_t now_us) {
     committed_number_ = version->get_number();
     timelines_.handle_commit(now_us, committed_number_);
-    start_save(now_us, version);
+    if (committed_number_ != early_number_) start_save(now_us, version);
   });
+}
+
+// Only the leader that chose a committed number uses the next one before its commit, so no number
+// has two contents. The next leader needs to know every change of a fence, a key or a withdrawal.
+bool Publisher::may_precede_commit(const Version& version) const {
+  const std::set<uint16_t>& controllers = election_.get_requests().skipping_controllers;
+  const bool do_all_skip =
+      std::distance(controllers.begin(), controllers.lower_bound(config_.controller_count)) ==
+      config_.controller_count;
+  const std::vector<VersionPointer>& sent = rollout_.get_versions();
+  return do_all_skip && first_own_number_ != 0 && committed_number_ >= first_own_number_ &&
+         version.get_number() == committed_number_ + 1 && !sent.empty() &&
+         !needs_every_shard(sent.back().get(), version) &&
+         version.get_info().withdrawn_version() == 0 &&
+         version.get_info().hash_keys().next_key_epoch() == 0;
 }
 
 void Publisher::handle_summary(int64_t now_us, uint16_t collector,
@@ -147,6 +172,11 @@ void Publisher::update_saves(int64_t now_us) {
   for (const VersionPointer& version : std::exchange(inherited_versions_, {})) {
     start_save(now_us, version);
   }
+  for (const VersionPointer& version : unsent_versions_) {
+    if (version->get_number() <= early_number_ || !may_precede_commit(*version)) continue;
+    early_number_ = version->get_number();
+    start_save(now_us, version);
+  }
   const std::vector<VersionPointer>& sent = rollout_.get_versions();
   for (auto entry = saves_.begin(); entry != saves_.end();) {
     const auto& [number, save] = *entry;
@@ -162,7 +192,7 @@ void Publisher::update_saves(int64_t now_us) {
 }
 
 bool Publisher::can_send(const Version& version) const {
-  if (version.get_number() > committed_number_) return false;
+  if (version.get_number() > std::max(committed_number_, early_number_)) return false;
   const auto save = saves_.find(version.get_number());
   if (save == saves_.end()) return true;
   const std::vector<VersionPointer>& sent = rollout_.get_versions();

@@ -18,6 +18,10 @@ bool schedules_rotation(const pb::VersionInfo& previous, const pb::VersionInfo& 
 // Takes each version through its three steps: committed in etcd, saved on the collectors, sent.
 // Commits each deactivation before it is sent.
 //
+// The commit takes two or three round trips, so one version may be saved and sent during its own
+// commit: that with the number after this leader's last committed one. If the commit then fails,
+// routers may hold a version that the next leader does not know. That one skips the number.
+//
 // One shard's quorum suffices for sending, and the saves on the others continue. The first version,
 // and one that changes a fence or schedules a key rotation, wait for every shard. If a shard
 // does not save the latter kind in time, it is withdrawn, and the next version states that.
@@ -40,6 +44,10 @@ class Publisher {
   uint32_t get_last_number() const {
     return std::max(withdrawn_number_, newest_version_ ? newest_version_->get_number() : 0);
   }
+  // The least number that no former leader has used, unless may_lack_numbers holds.
+  uint32_t get_next_number() const;
+  // True if routers may hold a version that a former leader sent, but did not commit.
+  bool may_lack_active_version() const;
   // Those at any step that are not deactivated, ascending.
   std::vector<VersionPointer> list_active_versions() const;
   bool has_unsent_versions() const { return !unsent_versions_.empty(); }
@@ -58,6 +66,7 @@ class Publisher {
   };
 
   void commit_version(const VersionPointer& version);
+  bool may_precede_commit(const Version& version) const;
   void start_save(int64_t now_us, const VersionPointer& version);
   void update_saves(int64_t now_us);
   bool can_send(const Version& version) const;
@@ -75,13 +84,14 @@ class Publisher {
   VersionPointer newest_version_;
   std::deque<VersionPointer> unsent_versions_;  // Ascending.
   uint32_t withdrawn_number_ = 0;
-  uint32_t committed_number_ = 0;                   // Of the newest version in etcd.
+  uint32_t committed_number_ = 0;  // Of the newest version in etcd.
+  uint32_t first_own_number_ = 0;  // The first that this leader has chosen.
+  uint32_t early_number_ = 0;      // Of the newest version whose save preceded its commit.
   std::vector<VersionPointer> inherited_versions_;  // Until their saves start.
   std::map<uint32_t, Save> saves_;  // By number: the active versions that some shard may lack.
   Epoch save_epoch_ = 0;            // Of the last save.
   std::map<uint16_t, int64_t> summary_times_us_;  // Of each collector's last summary.
   std::optional<int64_t> first_summary_us_;
-  bool has_new_version_ = false;  // This leader has chosen a number.
   bool is_deactivating_ = false;
 };
 

@@ -24,7 +24,9 @@ void TimelineTracker::adopt_timeline(const pb::VersionTimeline& timeline) {
 }
 
 void TimelineTracker::handle_commit(int64_t now_us, uint32_t version) {
-  if (is_pending(version)) entries_[version].timeline.set_committed_us(now_us);
+  const auto entry = entries_.find(version);
+  if (entry != entries_.end() && entry->second.timeline.committed_us() == 0)
+    entry->second.timeline.set_committed_us(now_us);
 }
 
 void TimelineTracker::handle_send(int64_t now_us, uint32_t version) {

@@ -16,7 +16,22 @@ constexpr NodeId kServiceNode{Role::kCollector, 0};
 // One node's view of the network, of etcd and of its worker threads.
 class ModelCluster::Node : public Transport, public TaskExecutor, public EtcdClient {
  public:
+  // Starts each task after ModelCluster::etcd_write_delay_us_, and keeps their order.
+  struct WriteExecutor : TaskExecutor {
+    explicit WriteExecutor(Node& owner) : node(owner) {}
+    void submit_task(std::function<void()> task,
+                     std::function<void(int64_t)> handle_completion) override {
+      start_us = std::max(start_us, node.cluster_.now_us_ + node.cluster_.etcd_write_delay_us_);
+      node.schedule_task(start_us, task, handle_completion);
+    }
+
+    Node& node;
+    int64_t start_us = 0;
+  };
+
   Node(ModelCluster& cluster, NodeId id) : cluster_(cluster), id_(id) {}
+
+  TaskExecutor& get_write_executor() { return write_executor_; }
 
   void send_message(NodeId destination, Message message) override {
     if (cluster_.partitioned_nodes_.contains(id_)) return;
@@ -47,8 +62,12 @@ class ModelCluster::Node : public Transport, public TaskExecutor, public EtcdCli
 
   void submit_task(std::function<void()> task,
                    std::function<void(int64_t)> handle_completion) override {
-    cluster_.events_.emplace(cluster_.now_us_ + 1, [this, task, handle_completion,
-                                                    generation = generation_] {
+    schedule_task(cluster_.now_us_, task, handle_completion);
+  }
+
+  void schedule_task(int64_t due_us, const std::function<void()>& task,
+                     const std::function<void(int64_t)>& handle_completion) {
+    cluster_.events_.emplace(due_us + 1, [this, task, handle_completion, generation = generation_] {
       if (generation != generation_) return;
       const auto read_time_us = [this] {
         return cluster_.options_.uses_real_time ? read_clock_us(CLOCK_MONOTONIC) : 0;
@@ -84,6 +103,7 @@ class ModelCluster::Node : public Transport, public TaskExecutor, public EtcdCli
 
   ModelCluster& cluster_;
   NodeId id_;
+  WriteExecutor write_executor_{*this};
   uint64_t generation_ = 0;
   std::map<NodeId, int64_t> last_arrivals_us_;
   std::map<NodeId, std::string> last_headers_;
@@ -126,7 +146,9 @@ std::unique_ptr<Controller> ModelCluster::make_controller(uint16_t index) {
   config.incarnation = now_us_;
   Node& node = get_node({Role::kController, index});
   return std::make_unique<Controller>(
-      config, ControllerEnvironment{node, {node, node}, {node, node}, node, node, start_deadline});
+      config,
+      ControllerEnvironment{
+          node, {node, node}, {node, node.get_write_executor()}, node, node, start_deadline});
 }
 
 void ModelCluster::restart_controller(uint16_t index) {

@@ -53,6 +53,8 @@ class ModelCluster {
   // The feed restarts and then reports `incarnation`.
   void restart_feed(uint64_t incarnation);
   void set_controller_clock_offset(int64_t offset_us) { controller_offset_us_ = offset_us; }
+  // Applies to the writes that leaders start from now on, and not to their leases.
+  void set_etcd_write_delay(int64_t delay_us) { etcd_write_delay_us_ = delay_us; }
   void set_surge(std::vector<Demand> added_demands);
   void set_partitioned(NodeId node, bool is_partitioned);
   // Like a partition, but the node's connections close.
@@ -97,6 +99,7 @@ class ModelCluster {
   std::mt19937_64 random_;
   int64_t now_us_;
   int64_t controller_offset_us_ = 0;
+  int64_t etcd_write_delay_us_ = 0;
   std::multimap<int64_t, std::function<void()>> events_;
   std::set<NodeId> partitioned_nodes_;
   std::set<NodeId> stopped_nodes_;

@@ -228,6 +228,53 @@ TEST_F(ControllerTest, TimesThePhasesOfEachVersion) {
   EXPECT_EQ(find_last_timeline(cluster_->get_status())->version(), 4);
 }
 
+TEST_F(ControllerTest, VersionIsSentDuringItsCommitIfAllControllersSkipItsNumber) {
+  for (const bool has_former_controller : {false, true}) {
+    ControllerConfig config = make_config();
+    config.controller_count += has_former_controller ? 1 : 0;  // The fourth writes no key.
+    start_cluster(config);
+    cluster_->set_etcd_write_delay(5 * kSecondUs);
+    cluster_->set_topology(config.topology);
+    cluster_->run_epochs(0.5);
+    const pb::VersionTimeline timeline = cluster_->list_versions().at(1).timeline();
+    EXPECT_GE(timeline.committed_us(), timeline.solved_us() + 5 * kSecondUs);
+    EXPECT_EQ(timeline.sent_us() > timeline.committed_us(), has_former_controller);
+  }
+}
+
+TEST_F(ControllerTest, NextLeaderSkipsTheOneNumberThatAStalledLeaderMaySend) {
+  for (const bool has_sent_version : {false, true}) {
+    start_cluster(make_config());
+    const NodeId leader = cluster_->get_leader();
+    cluster_->set_etcd_write_delay(kSecondUs * 3600);
+    for (int event = 0; has_sent_version && event < 2; ++event) {
+      cluster_->set_topology(make_config().topology);
+      run_without_gaps(0.2);
+      EXPECT_EQ(cluster_->get_router(kSource).get_newest_version(), 2);
+      EXPECT_EQ(cluster_->list_versions().back().version(), 2);
+    }
+    cluster_->set_etcd_write_delay(0);
+    cluster_->set_partitioned(leader, true);
+    cluster_->set_topology(make_config().topology);
+    run_without_gaps(0.5);
+    // The next leader cannot tell an unused number from one whose version is still on its way.
+    EXPECT_EQ(cluster_->get_router(kSource).get_newest_version(), has_sent_version ? 4 : 3);
+    EXPECT_EQ(cluster_->get_status().versions_size(), 1);
+  }
+}
+
+TEST_F(ControllerTest, NewLeaderSupersedesUnknownVersionsBeforeAKeyRotation) {
+  cluster_->set_partitioned(cluster_->get_leader(), true);
+  cluster_->run_epochs(0.2);
+  request_hash_key(cluster_->get_etcd(), 2);
+  for (RouterId router = 0; router < kRouterCount; ++router)
+    cluster_->get_router(router).add_hash_key(2);
+  run_without_gaps(1);
+  const pb::VersionInfo restore = find_version("restore").value();
+  EXPECT_EQ(restore.hash_keys().next_key_id(), 0);
+  EXPECT_GT(find_version("key_rotation").value().version(), restore.version());
+}
+
 TEST_F(ControllerTest, TimelineNamesRouterThatNeverAcknowledges) {
   cluster_->set_partitioned({Role::kRouter, kTarget}, true);
   cluster_->set_topology(make_config().topology);
@@ -1046,7 +1093,7 @@ TEST_F(ControllerTest, RecoversVersionsFromCollectorsAfterEtcdLostThem) {
   run_without_gaps(1);
   EXPECT_FALSE(cluster_->get_router(kCore).has_ranges());
   EXPECT_EQ(find_version("drain").value().version(),
-            find_version("key_rotation").value().version() + 1);
+            find_version("key_rotation").value().version() + 2);
   EXPECT_EQ(get_hash_key_id(cluster_->get_router(kCore).get_hash_keys(), cluster_->get_epoch()), 2);
 }
 

@@ -1,0 +1,91 @@
+#include <gtest/gtest.h>
+
+#include <set>
+
+#include "controller/planner/route_cache.h"
+#include "tests/controller/planner/test_networks.h"
+
+namespace flowstitch::controller {
+namespace {
+
+using RouterPaths = std::multiset<std::vector<RouterId>>;
+
+void add_routed_paths(const Routing& routing, RouterId target, std::vector<RouterId> path,
+                      RouterPaths& paths) {
+  if (path.back() == target) paths.insert(path);
+  for (const RouterId next_hop : routing.get_next_hops(path.back(), target)) {
+    path.push_back(next_hop);
+    add_routed_paths(routing, target, path, paths);
+    path.pop_back();
+  }
+}
+
+// `path` has the routers downstream of `node`.
+void add_walks_to_node(const ContextGraph& graph, const PathGroup& group, PathNode node,
+                       const std::vector<RouterId>& path, RouterPaths& paths) {
+  for (const PathStep& step : group.get_steps_to(node)) {
+    const Context& context = graph.get_context(step.id);
+    EXPECT_EQ(context.next, path.empty() ? kNoRouter : path.front());
+    EXPECT_LT(step.tail, node);
+    std::vector<RouterId> longer = path;
+    longer.insert(longer.begin(), context.router);
+    if (context.previous == kNoRouter) {
+      EXPECT_EQ(step.tail, context.router);
+      paths.insert(longer);
+    } else {
+      EXPECT_EQ(group.node_routers[step.tail], context.previous);
+      add_walks_to_node(graph, group, step.tail, longer, paths);
+    }
+  }
+}
+
+// A grid with few distinct weights has many paths of equal cost.
+Topology make_random_grid(RouterId side, uint32_t seed) {
+  std::mt19937 random(seed);
+  Topology topology;
+  for (int router = 0; router < side * side; ++router)
+    topology.router_names.push_back(std::to_string(router));
+  for (RouterId router = 0; router < side * side; ++router) {
+    for (const int offset : {1, int{side}}) {
+      const auto other = static_cast<RouterId>(router + offset);
+      if (other >= side * side || random() % 8 == 0) continue;
+      topology.set_link({router, other, static_cast<uint32_t>(1 + random() % 4)});
+      topology.set_link({other, router, static_cast<uint32_t>(1 + random() % 4)});
+    }
+  }
+  return topology;
+}
+
+TEST(PathGroup, WalksAreTheRoutedPathsAndShareSteps) {
+  for (uint32_t seed = 0; seed < 3; ++seed) {
+    const Topology topology = make_random_grid(14, seed);
+    PathEndpoints endpoints{.local_routers = {1}};
+    for (RouterId router = 0; router < topology.get_router_count(); ++router) {
+      if (router % 5 != 0) endpoints.edge_routers.push_back(router);
+    }
+    RouteCache routes(/*thread_count=*/3);
+    const ContextGraph& graph = routes.get_graph(topology, endpoints);
+    ASSERT_GT(graph.get_path_groups().size(), 1);
+    RouterPaths walks;
+    size_t step_count = 0;
+    for (const PathGroup& group : graph.get_path_groups()) {
+      step_count += group.steps.size();
+      for (const PathNode node : group.egress_nodes)
+        add_walks_to_node(graph, group, node, {}, walks);
+    }
+    RouterPaths expected;
+    size_t unshared_count = 0;
+    for (const RouterId target : endpoints.edge_routers) {
+      unshared_count += graph.list_contexts_toward(target).size();
+      for (const RouterId source : endpoints.edge_routers) {
+        if (source != target || source == 1)
+          add_routed_paths(graph.get_routing(), target, {source}, expected);
+      }
+    }
+    EXPECT_TRUE(walks == expected);
+    EXPECT_LT(2 * step_count, unshared_count);
+  }
+}
+
+}  // namespace
+}  // namespace flowstitch::controller
