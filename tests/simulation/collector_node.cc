@@ -2,6 +2,7 @@
 #include "collector/merge/epoch_merger.h"
 #include "collector/versions/version_service.h"
 #include "common/batch/byte_io.h"
+#include "common/protocol/object_ids.h"
 #include "tests/simulation/cluster.h"
 #include "tests/simulation/fiber_store.h"
 #include "tests/support/forwarding_disk.h"
@@ -88,6 +89,25 @@ class ObservedDisk final : public ForwardingDisk {
   Host& host_;
   collector::LocalStore* store_ = nullptr;  // Null during its construction.
   std::map<std::string, size_t> observed_sizes_;
+};
+
+class UploadObserver final : public StateMachine {
+ public:
+  UploadObserver(FenceChecker& checker, uint16_t index) : checker_(checker), index_(index) {}
+
+  void handle_message(int64_t /*now_us*/, NodeId source, const Message& message) override {
+    if (source.role != Role::kRouter || message.channel != Channel::kUpload ||
+        message.payload.size() == 0) {
+      return;
+    }
+    const auto upload = parse_proto<pb::Upload>(message.header.view());
+    checker_.observe_upload(index_, decode_object_id(upload.id()));
+  }
+  void handle_tick(int64_t /*now_us*/) override {}
+
+ private:
+  FenceChecker& checker_;
+  uint16_t index_;
 };
 
 // Polls one collector for reports, and for all merged flows when the cluster asks for them.
@@ -216,6 +236,7 @@ void start_collector(Cluster& cluster, Process& process) {
       host.id.index, cluster.timing, cluster.storage.limits[host.id.index], cluster.storage.shards};
   const collector::ReplicaEnvironment environment{process, store, process.add_disk_executor(),
                                                   process.add_disk_executor()};
+  process.add_component<UploadObserver>(cluster.fence_checker, host.id.index);
   cluster.replicas[host.id.index] =
       &process.add_component<collector::Replica>(options, environment, process.get_time_us());
   FiberExecutor& executor = process.add_executor(kMillisecondUs);

@@ -55,7 +55,11 @@ void FenceChecker::observe_sync(uint16_t collector_index, const StoredObject& ob
   if (object.id.kind != ObjectKind::kBatch && object.id.kind != ObjectKind::kFence) return;
   const auto [entry, is_new] = objects_.try_emplace(object.id);
   SyncedObject& synced = entry->second;
-  if (is_new) synced = {SharedBytes(std::string(object.content.view())), sync_count_};
+  if (is_new) {
+    const auto upload = upload_indexes_.find({collector_index, object.id});
+    synced = {SharedBytes(std::string(object.content.view())),
+              upload == upload_indexes_.end() ? sync_count_ : upload->second};
+  }
   if (synced.collectors.insert(collector_index).second) synced.last_sync_index = sync_count_;
 }
 
@@ -118,7 +122,7 @@ void FenceChecker::check_records() {
          batch != end; ++batch) {
       for (const FlowRecord& record : decode_batch(batch->second.content.view())) {
         saved_records.emplace(get_flow_id(record.key), record.context.pack());
-        if (!is_moved(epoch, record, recording.hash_key_id, batch->second.first_sync_index))
+        if (!is_moved(epoch, record, recording.hash_key_id, batch->second.admission_index))
           continue;
         checker_.add_violation(Property::kMovedRecords,
                                fmt::format("router {} saves flow {} of a moved range in epoch {}",

@@ -19,6 +19,10 @@ class FenceChecker {
   // The batches and the manifest of one epoch, as the router has made them.
   void observe_closed_epoch(const std::vector<UploadObject>& objects);
   void observe_closed_connections(RouterId router) { closed_routers_.insert(router); }
+  // The content of an object has reached a replica, which now decides whether to write it.
+  void observe_upload(uint16_t collector_index, const ObjectId& id) {
+    upload_indexes_[{collector_index, id}] = sync_count_;
+  }
   void observe_sync(uint16_t collector_index, const StoredObject& object);
   // Call at the end of the run.
   void check_records();
@@ -30,8 +34,9 @@ class FenceChecker {
   };
   struct SyncedObject {
     SharedBytes content;
-    size_t first_sync_index = 0;  // Both count the calls of observe_sync.
-    size_t last_sync_index = 0;   // Of the last replica's first copy.
+    // Both count the calls of observe_sync. A fence can overtake a batch in the write queue.
+    size_t admission_index = 0;  // When the replica that synced it first last received it.
+    size_t last_sync_index = 0;  // Of the last replica's first copy.
     std::set<uint16_t> collectors;
   };
 
@@ -46,6 +51,7 @@ class FenceChecker {
   std::set<RouterId> closed_routers_;
   std::map<ObjectId, Recording> recordings_;  // By the id of the manifest.
   std::map<ObjectId, SyncedObject> objects_;
+  std::map<std::pair<uint16_t, ObjectId>, size_t> upload_indexes_;
   std::set<uint32_t> checked_versions_;
   size_t sync_count_ = 0;
 };
