@@ -13,6 +13,7 @@
 #include "common/batch/address_range.h"
 #include "tests/collector/query/sharded_api.h"
 #include "tests/support/epoch_inputs.h"
+#include "tests/support/route_tables.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -190,6 +191,39 @@ TEST_F(IndexedQueryTest, AnswersAreEqualForWholeAndPartialHours) {
   EXPECT_EQ(list_files("/address.rollup").size() + list_files("/flows.run").size(), 0);
   compare_all_answers();
   compare_all_answers(1, 60);
+}
+
+// One table applies to the first hour. The second hour has two and a gap, which no rollup
+// separates.
+TEST_F(IndexedQueryTest, RouteFieldsAreEqualInBatchesRollupsAndRuns) {
+  RouteMap routes;
+  for (const Epoch offset : {0, 61, 120}) {
+    change_routes(random_, 200, routes);
+    const ShardedApi::Parameters parameters = {
+        {"time", format_time(Timing().get_start_us(kFirst + offset))},
+        {"max_age", offset == 61 ? "5m" : "1d"}};
+    for (ShardedApi* api : {&indexed_, &scanned_}) {
+      api->epoch_count = 180;
+      api->has_upgraded_replicas = false;
+      const std::string table = encode_route_table(make_route_table(routes));
+      if (offset == 0) {
+        EXPECT_THROW(api->fetch(kRouteTablesPath, parameters, table), UnavailableError);
+        api->has_upgraded_replicas = true;
+      }
+      api->fetch(kRouteTablesPath, parameters, table);
+    }
+  }
+  const Queries queries = {{{"group_by", "src_neighbor_as"}},
+                           {{"group_by", "dst_prefix"}, {"top", "5"}},
+                           {{"group_by", "src_addr,src_as_path"}, {"top", "7"}},
+                           {{"group_by", "dst_communities"}, {"filter", "dst path-as 2"}},
+                           {{"group_by", "src_prefix"}, {"interval", "1h"}, {"top", "2"}},
+                           {{"group_by", "dst_as_path"}, {"distinct", "src_prefix"}},
+                           {{"address", "10.0.0.0/26"}, {"filter", "community 1:1"}, {"bgp", "1"}}};
+  indexed_.update_indexes();
+  compare_answers(queries);
+  save_hour_runs();
+  compare_answers(queries);
 }
 
 TEST_F(IndexedQueryTest, AnswersAreEqualWithTheFilesOfEpochsThatWereIndexedInSeveralParts) {

@@ -3,9 +3,11 @@
 #include <algorithm>
 #include <deque>
 
+#include "collector/bgp/route_service.h"
 #include "collector/index/flow_index_builders.h"
 #include "collector/query/query_limits.h"
 #include "collector/query/query_routes.h"
+#include "collector/query/route_table_api.h"
 #include "common/api/row_stream.h"
 #include "common/batch/shard.h"
 #include "tests/support/memory_object_store.h"
@@ -101,6 +103,8 @@ class ShardedApi {
   MemoryObjectStore& get_store(uint16_t shard) { return shards_[shard].store; }
 
   Timing builder_timing;
+  Epoch epoch_count = kEpochCount;  // Of the ended epochs from kFirstEpoch on.
+  bool has_upgraded_replicas = true;
   std::stop_source cancellation;
   std::function<void(uint16_t shard, const ApiRequest& request)> observe_request;
   std::optional<uint16_t> unavailable_shard;
@@ -117,9 +121,18 @@ class ShardedApi {
                   static_cast<uint16_t>(shard * kReplicaCount),
                   store,
                   history_builder,
-                  [] { return Timing().get_start_us(kFirstEpoch + kEpochCount); },
+                  [&api] { return Timing().get_start_us(kFirstEpoch + api.epoch_count); },
                   std::bind_front(&ShardedApi::call_shard, &api)},
-          routes(make_query_routes(context, *this, merge_service, limits)) {}
+          route_service(store, {},
+                        shard == kRouteTableShard ? RouteService::RequestSender()
+                                                  : std::bind_front(&ApiContext::fetch_from_shard,
+                                                                    &context, kRouteTableShard)),
+          routes(make_query_routes(context, *this, merge_service, limits)) {
+      context.routes = &route_service;
+      std::ranges::copy(
+          make_route_table_routes(context, [&api] { return api.has_upgraded_replicas; }),
+          std::back_inserter(routes));
+    }
 
     PeriodCoverage get_period_coverage(const EpochRange& /*range*/) const override {
       if (!api.expiring_shard) return {0.5, 0.75, kCoverageJson};
@@ -137,6 +150,7 @@ class ShardedApi {
     HistoryBuilder history_builder;
     MergeService merge_service{{}, store, history_builder};
     ApiContext context;
+    RouteService route_service;
     ApiRoutes routes;
   };
 
