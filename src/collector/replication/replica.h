@@ -4,6 +4,7 @@
 
 #include "collector/replication/handover.h"
 #include "collector/replication/maintenance.h"
+#include "collector/replication/new_senders.h"
 #include "collector/replication/peer_states.h"
 #include "collector/replication/quorum_result.h"
 #include "collector/replication/read_error_repair.h"
@@ -139,6 +140,7 @@ class Replica final : public StateMachine {
   Transport& transport_;
   LocalStore& store_;
   ObjectWriter writer_;
+  NewSenders new_senders_{timing_.epoch_us};
   UploadCredits credits_;
   PeerGroup peers_;
   PeerStates peer_states_;

@@ -65,6 +65,8 @@ void Replica::handle_upload(int64_t now_us, NodeId source, const Message& messag
     credits_.remove_offer(id);
   } else {
     if (!upload.is_probe()) credits_.add_content(now_us, id);
+    if (!upload.is_probe() && id.kind == ObjectKind::kBatch)
+      new_senders_.add_batch(now_us, id.source);
     answer_upload(now_us, source, id, upload, message.payload);
   }
   grant_credits(now_us);
@@ -129,7 +131,8 @@ void Replica::request_content(int64_t now_us, NodeId writer, const ObjectId& id,
     return;
   }
   const bool was_granted = credits_.is_granted(id);  // Then the credit may have been lost.
-  credits_.add_offer(id, size == 0 ? kAssumedBatchBytes : size);
+  credits_.add_offer(id, size == 0 ? kAssumedBatchBytes : size,
+                     new_senders_.contains(now_us, id.source));
   if (was_granted) return send_upload_reply(writer, id, pb::UploadReply::MISSING);
   grant_credits(now_us);
   if (credits_.is_granted(id)) return;

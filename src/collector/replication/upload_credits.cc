@@ -14,10 +14,11 @@ constexpr int64_t kMaxCloseMarginUs = 5 * kSecondUs;
 
 }  // namespace
 
-void UploadCredits::add_offer(const ObjectId& id, uint32_t size) {
+void UploadCredits::add_offer(const ObjectId& id, uint32_t size, bool is_new_sender) {
   const auto [entry, is_new] = routers_.try_emplace(id.source);
   Router& router = entry->second;
   if (is_new) router.sequence = ++last_sequence_;
+  router.is_new_sender = is_new_sender;
   router.suspension_us.reset();
   if (!router.credits.contains(id) && router.offers.try_emplace(id, size).second) {
     waiting_bytes_ += size;
@@ -74,7 +75,7 @@ std::optional<ObjectId> UploadCredits::grant_next_offer(int64_t now_us, uint64_t
     arrived_bytes_ -= arrivals_.front().second;
   }
   const uint64_t window_bytes = std::max(kMinWindowBytes, arrived_bytes_);
-  if (ready_routers_.empty() || granted_bytes_ >= std::min(window_bytes, max_bytes)) {
+  if (ready_routers_.empty() || used_window_bytes_ >= window_bytes || granted_bytes_ >= max_bytes) {
     return std::nullopt;
   }
   Router& router = routers_.at(std::get<uint16_t>(*ready_routers_.begin()));
@@ -83,7 +84,9 @@ std::optional<ObjectId> UploadCredits::grant_next_offer(int64_t now_us, uint64_t
   if (is_backlog(id.epoch)) granted_backlog_bytes_ += size;
   router.offers.erase(id);
   router.expired_grants_us.erase(id);
-  router.credits[id] = {size, now_us};
+  const Credit credit{size, router.is_new_sender ? size / kNewSenderDivisor : size, now_us};
+  router.credits[id] = credit;
+  used_window_bytes_ += credit.window_bytes;
   router.granted_bytes += size;
   granted_bytes_ += size;
   waiting_bytes_ -= size;
@@ -147,6 +150,7 @@ void UploadCredits::release_credit(Router& router, const ObjectId& id) {
   if (!credit) return;
   router.granted_bytes -= credit.mapped().size;
   granted_bytes_ -= credit.mapped().size;
+  used_window_bytes_ -= credit.mapped().window_bytes;
 }
 
 }  // namespace flowstitch::collector

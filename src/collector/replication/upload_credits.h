@@ -21,6 +21,9 @@ class UploadCredits {
   static constexpr uint64_t kMinWindowBytes = uint64_t{48} << 20;
   static constexpr int64_t kRateIntervalUs = 300 * kMillisecondUs;
   static constexpr uint64_t kMaxRouterBytes = uint64_t{4} << 20;  // A socket's send buffer.
+  // A connection in slow start needs several round trips for a batch, so little of it is in the
+  // network at a time. Its credits count this many times less toward the window.
+  static constexpr uint32_t kNewSenderDivisor = 3;
   // Of earlier epochs, during one close. A single late router therefore rarely waits.
   static constexpr uint64_t kMaxBacklogBytesPerClose = uint64_t{8} << 20;
 
@@ -28,7 +31,7 @@ class UploadCredits {
   explicit UploadCredits(int64_t min_timeout_us) : min_timeout_us_(min_timeout_us) {}
 
   // A repeated offer keeps its position, and a credit that has not expired.
-  void add_offer(const ObjectId& id, uint32_t size);
+  void add_offer(const ObjectId& id, uint32_t size, bool is_new_sender = false);
   // The content has arrived. Releases the offer and its credit, if any.
   void add_content(int64_t now_us, const ObjectId& id);
   void remove_offer(const ObjectId& id);
@@ -51,6 +54,7 @@ class UploadCredits {
  private:
   struct Credit {
     uint32_t size = 0;
+    uint32_t window_bytes = 0;
     int64_t grant_us = 0;
   };
 
@@ -62,7 +66,8 @@ class UploadCredits {
     std::map<ObjectId, Credit> credits;
     std::map<ObjectId, int64_t> expired_grants_us;
     uint64_t granted_bytes = 0;
-    uint64_t sequence = 0;  // Of its first offer.
+    uint64_t sequence = 0;       // Of its first offer.
+    bool is_new_sender = false;  // At its last offer.
     std::optional<int64_t> suspension_us;
     std::optional<Position> position;  // Its entry in ready_routers_.
   };
@@ -80,6 +85,7 @@ class UploadCredits {
   std::set<Position> ready_routers_;
   uint64_t last_sequence_ = 0;
   uint64_t granted_bytes_ = 0;
+  uint64_t used_window_bytes_ = 0;
   uint64_t waiting_bytes_ = 0;
   std::optional<Epoch> closing_epoch_;
   int64_t closing_content_us_ = 0;      // The last arrival of content for a closing epoch.

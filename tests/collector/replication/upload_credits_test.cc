@@ -1,5 +1,6 @@
 #include "collector/replication/upload_credits.h"
 
+#include "collector/replication/new_senders.h"
 #include "common/protocol/object_ids.h"
 #include "tests/collector/replication/test_shard.h"
 
@@ -38,6 +39,32 @@ TEST_F(UploadCreditsTest, GrantsTheNextOfferOnceContentFreesTheWindow) {
   EXPECT_TRUE(grant_offers(0).empty());
   credits_.add_content(0, make_id(kEpoch, 3));
   EXPECT_EQ(grant_offers(0), std::vector{make_id(kEpoch, kWindowBatchCount)});
+}
+
+TEST_F(UploadCreditsTest, NewSendersGetALargerWindowButNoMoreMemory) {
+  constexpr uint32_t kSize = UploadCredits::kNewSenderDivisor * kBatchBytes;
+  for (uint16_t router = 0; router < 1000; ++router) {
+    credits_.add_offer(make_id(kEpoch, router), kSize, /*is_new_sender=*/true);
+  }
+  EXPECT_EQ(grant_offers(0, 10 * kSize).size(), 10);
+  EXPECT_EQ(grant_offers(0).size(), kWindowBatchCount - 10);
+  credits_.add_content(0, make_id(kEpoch, 3));
+  EXPECT_EQ(grant_offers(0).size(), 1);
+}
+
+TEST(NewSendersTest, ARouterIsNewAtItsFirstBatchesAndAfterTwoEpochsWithoutAny) {
+  constexpr int64_t kEpochUs = 60 * kSecondUs;
+  NewSenders senders(kEpochUs);
+  EXPECT_TRUE(senders.contains(0, 7));
+  for (const int64_t start_us : {int64_t{0}, 4 * kEpochUs}) {
+    senders.add_batch(start_us, 7);
+    EXPECT_TRUE(senders.contains(start_us + kSecondUs, 7));
+    EXPECT_FALSE(senders.contains(start_us + kEpochUs, 7));
+    senders.add_batch(start_us + kEpochUs, 7);
+    EXPECT_FALSE(senders.contains(start_us + kEpochUs, 7));
+    EXPECT_TRUE(senders.contains(start_us + kEpochUs, 8));
+    EXPECT_TRUE(senders.contains(start_us + 4 * kEpochUs, 7));
+  }
 }
 
 TEST_F(UploadCreditsTest, ALaterEpochOvertakesTheBacklog) {
