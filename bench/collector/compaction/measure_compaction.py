@@ -74,7 +74,7 @@ class CompactedShard:
         return [f"--from={first * EPOCH_SECONDS}", f"--to={end * EPOCH_SECONDS}"]
 
     def has_all_runs(self) -> bool:
-        hour_count = self.history.epoch_count // EPOCHS_PER_HOUR
+        hour_count = -(-self.history.epoch_count // EPOCHS_PER_HOUR)
         return len(list(self.directory.glob("runs/*.run"))) >= hour_count
 
     def has_deleted_batches(self) -> bool:

@@ -11,11 +11,17 @@
 namespace flowstitch::collector {
 namespace {
 
-RunBatch describe_stored_batch(std::string_view content) {
+// The writer has hashed the records while it decoded them. They are decoded again only if it has
+// read other bytes, such as those of a restored batch.
+RunBatch describe_stored_batch(std::string_view content, const RunBatch& listed) {
   const BatchReader reader(content);
   RunBatch batch{.info = reader.get_info(),
                  .record_count = reader.get_record_count(),
                  .has_ttls = reader.has_ttls()};
+  if (reader.get_content_checksum() == listed.checksum) {
+    batch.record_hash = listed.record_hash;
+    return batch;
+  }
   reader.load_all_sections();
   // Each record allocates its parts, so all blocks share the records.
   std::vector<FlowRecord> records(std::min<size_t>(kBlockSize, batch.record_count));
@@ -57,7 +63,7 @@ void compare_batch(LocalStore& store, const RunBatch& listed,
   }
   const RunBatch expected = record->content.empty()
                                 ? saved_batches.at(id)
-                                : describe_stored_batch(std::string(record->content.view()));
+                                : describe_stored_batch(record->content.view(), listed);
   if (std::tie(listed.info, listed.record_hash, listed.record_count, listed.has_ttls) !=
       std::tie(expected.info, expected.record_hash, expected.record_count, expected.has_ttls)) {
     throw CorruptDataError("a new run has other records than {}", format_object_id(id));

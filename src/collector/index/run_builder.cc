@@ -54,7 +54,7 @@ bool has_hour_run(const RunBuilder& builder, std::vector<EpochIdentity>& epochs)
 
 RunWriterOptions get_default_run_options() {
   return {{(get_usable_core_count(8) + 1) / 2},
-          std::min<size_t>(size_t{1} << 30, read_memory_limit_bytes() / 8)};
+          std::min<size_t>(size_t{4} << 30, read_memory_limit_bytes() / 8)};
 }
 
 EpochRows describe_epoch_rows(const MergedEpoch& epoch, const Timing& timing) {
@@ -64,6 +64,12 @@ EpochRows describe_epoch_rows(const MergedEpoch& epoch, const Timing& timing) {
       epoch.read_batches(),
       [&epoch](size_t batch_index, RowKind kind, const std::function<void(RowChunk&)>& visit) {
         epoch.visit_batch(batch_index, kind, visit);
+      },
+      [&epoch](size_t batch_index) {
+        std::vector<uint32_t> rows;
+        epoch.visit_batch(batch_index, RowKind::kRecords,
+                          [&](MergedBatch& batch) { rows = batch.list_changed_rows(); });
+        return rows;
       }};
 }
 

@@ -15,7 +15,7 @@ using MergedEpochOpener = std::function<MergedEpochPointer(const EpochIdentity& 
 // With fewer changed epochs, a saved run stays, and they get runs of their own.
 inline constexpr size_t kMinChangedEpochCount = 6;
 
-// Half of the cores but at most 4, and an eighth of the memory but at most 1 GiB.
+// Half of the cores but at most 4, and an eighth of the memory but at most 4 GiB.
 RunWriterOptions get_default_run_options();
 
 // `epoch` was merged with `timing`, and must outlive the result.

@@ -26,15 +26,19 @@ size_t count_trailing_zero_bytes(const SortKey& key) {
 }
 
 // Omits the first bytes that `key` shares with `previous`, and the zeros at its end.
-void append_sort_key(const SortKey& key, const SortKey& previous, std::string& output) {
+void append_entry_head(const SortKey& key, const SortKey& previous, size_t value_size,
+                       std::string& output) {
   const size_t end = sizeof key - count_trailing_zero_bytes(key);
   const size_t begin = std::min(
       end, count_leading_zero_bytes(
                {key.high ^ previous.high, key.middle ^ previous.middle, key.low ^ previous.low}));
+  // The two positions replace the bytes before `begin`, and the size those from `end` on.
+  std::array<char, 2 + sizeof key + kMaxVarintSize> buffer;
   const SortKey stored = swap_key_bytes(key);
-  output.push_back(static_cast<char>(begin));
-  output.push_back(static_cast<char>(end));
-  output.append(reinterpret_cast<const char*>(&stored) + begin, end - begin);
+  std::memcpy(&buffer[2], &stored, sizeof stored);
+  buffer[begin] = static_cast<char>(begin);
+  buffer[begin + 1] = static_cast<char>(end);
+  output.append(&buffer[begin], write_varint(value_size, &buffer[2 + end]) - &buffer[begin]);
 }
 
 }  // namespace
@@ -44,8 +48,8 @@ void SortedFileWriter::add_to_level(size_t level, const SortKey& key, std::strin
   OpenBlock& block = blocks_[level];
   if (!block.bytes.empty() && block.bytes.size() + value.size() > kTargetBlockBytes)
     end_block(level);
-  append_sort_key(key, block.bytes.empty() ? SortKey() : block.last_key, block.bytes);
-  append_varint(value.size(), block.bytes);
+  append_entry_head(key, block.bytes.empty() ? SortKey() : block.last_key, value.size(),
+                    block.bytes);
   block.bytes += value;
   block.last_key = key;
 }

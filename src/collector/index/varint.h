@@ -8,6 +8,15 @@
 
 namespace flowstitch::collector {
 
+inline constexpr size_t kMaxVarintSize = 10;
+
+// Returns the end of the written bytes.
+inline char* write_varint(uint64_t value, char* output) {
+  for (; value >= 0x80; value >>= 7) *output++ = static_cast<char>(value | 0x80);
+  *output++ = static_cast<char>(value);
+  return output;
+}
+
 inline void append_varint(uint64_t value, std::string& output) {
   for (; value >= 0x80; value >>= 7) output.push_back(static_cast<char>(value | 0x80));
   output.push_back(static_cast<char>(value));

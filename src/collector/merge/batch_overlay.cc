@@ -84,6 +84,19 @@ std::vector<FlowOverride> BatchOverlay::read_overrides(uint32_t record_count) co
   return flows;
 }
 
+std::vector<uint32_t> BatchOverlay::list_changed_rows(uint32_t record_count) const {
+  std::vector<uint32_t> rows;
+  ValueBlock states;
+  for (uint32_t begin = 0; begin < record_count; begin += kBlockSize) {
+    const uint32_t count = std::min(kBlockSize, record_count - begin);
+    states_.read_range(begin, count, states.data());
+    for (uint32_t row = begin; row < begin + count; ++row) {
+      if (states[row - begin] != 0 || override_rows_.get_bit(row)) rows.push_back(row);
+    }
+  }
+  return rows;
+}
+
 void BatchOverlay::apply_overrides(BatchColumn column, RowSelection rows, uint64_t* values) const {
   const auto* position = std::ranges::find(kOverriddenColumns, column);
   if (position == kOverriddenColumns.end()) return;

@@ -67,6 +67,8 @@ class BatchOverlay {
                                        : 0;
   }
   std::vector<FlowOverride> read_overrides(uint32_t record_count) const;
+  // Those with a state or an override, ascending.
+  std::vector<uint32_t> list_changed_rows(uint32_t record_count) const;
 
   static constexpr std::array kOverriddenColumns = {BatchColumn::kTcpFlags, BatchColumn::kPackets,
                                                     BatchColumn::kBytes, BatchColumn::kFirstUs,

@@ -128,6 +128,11 @@ void MergedBatch::remove_secondary_rows(std::vector<uint32_t>& rows) {
   std::erase_if(rows, [&](uint32_t row) { return !overlay_->get_flow_rows().get_bit(row); });
 }
 
+std::vector<uint32_t> MergedBatch::list_changed_rows() {
+  return get_overlay() != nullptr ? overlay_->list_changed_rows(get_row_count())
+                                  : std::vector<uint32_t>();
+}
+
 void MergedBatch::read_column(BatchColumn column, RowSelection rows, ValueBlock& values) {
   reader_.get_column(column).read_selection(rows, values.data());
   if (kind_ == RowKind::kFlows && get_overlay() != nullptr) {

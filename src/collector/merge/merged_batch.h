@@ -34,6 +34,8 @@ class MergedBatch final : public RowChunk {
 
   // For merged flows, removes the records that do not represent a flow.
   void remove_secondary_rows(std::vector<uint32_t>& rows);
+  // Ascending. Each other row is the only record of a flow that counts in full.
+  std::vector<uint32_t> list_changed_rows();
 
  private:
   // Null if merge changed nothing in this batch.

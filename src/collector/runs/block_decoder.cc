@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "collector/runs/instruction_sets.h"
 #include "collector/runs/integer_codec.h"
 #include "common/batch/binary_search.h"
 #include "common/batch/part_columns.h"
@@ -34,20 +35,25 @@ void BlockDecoder::open_block(StripeReader& stripe, uint32_t block_index, const 
   decoded_groups_ = 0;
 }
 
-void BlockDecoder::decode_group(ColumnGroup group) {
+template <auto kReader>
+void BlockDecoder::run_reader(ByteCursor& cursor) {
+  run_with_best_instructions([&] { (this->*kReader)(cursor); });
+}
+
+[[gnu::noinline]] void BlockDecoder::decode_group(ColumnGroup group) {
   constexpr std::array<void (BlockDecoder::*)(ByteCursor&), kColumnGroupCount> kReaders = {
-      &BlockDecoder::read_leading_addresses,
-      &BlockDecoder::read_server_ports,
-      &BlockDecoder::read_row_types,
-      &BlockDecoder::read_transports,
-      &BlockDecoder::read_peers,
-      &BlockDecoder::read_epochs,
-      &BlockDecoder::read_counters,
-      &BlockDecoder::read_tcp_flags,
-      &BlockDecoder::read_times,
-      &BlockDecoder::read_contexts,
-      &BlockDecoder::read_merge_results,
-      &BlockDecoder::read_record_details};
+      &BlockDecoder::run_reader<&BlockDecoder::read_leading_addresses>,
+      &BlockDecoder::run_reader<&BlockDecoder::read_server_ports>,
+      &BlockDecoder::run_reader<&BlockDecoder::read_row_types>,
+      &BlockDecoder::run_reader<&BlockDecoder::read_transports>,
+      &BlockDecoder::run_reader<&BlockDecoder::read_peers>,
+      &BlockDecoder::run_reader<&BlockDecoder::read_epochs>,
+      &BlockDecoder::run_reader<&BlockDecoder::read_counters>,
+      &BlockDecoder::run_reader<&BlockDecoder::read_tcp_flags>,
+      &BlockDecoder::run_reader<&BlockDecoder::read_times>,
+      &BlockDecoder::run_reader<&BlockDecoder::read_contexts>,
+      &BlockDecoder::run_reader<&BlockDecoder::read_merge_results>,
+      &BlockDecoder::run_reader<&BlockDecoder::read_record_details>};
   ByteCursor cursor(stripe_->read_group(*block_, group));
   (this->*kReaders[static_cast<size_t>(group)])(cursor);
   decoded_groups_ |= get_group_bit(group);
@@ -184,16 +190,36 @@ void BlockDecoder::read_times(ByteCursor& cursor) {
 void BlockDecoder::read_contexts(ByteCursor& cursor) {
   decode_groups(ColumnGroup::kEpochs);
   auto sequences = read_sequences<5>(cursor);
+  const uint32_t row_count = get_row_count();
   DirectionHistory history;
-  std::array<uint32_t, 64> versions{};
-  for (uint32_t row = 0, row_count = get_row_count(); row < row_count; ++row) {
+  // A row has the hops of the latest new context of its direction.
+  std::array<uint16_t, kRunBlockRowCount> context_indexes;
+  std::array<RouterId, kRunBlockRowCount + 1> routers;
+  uint32_t context_count = 0;
+  for (uint32_t row = 0; row < row_count; ++row) {
     const uint64_t code = *sequences[history.begin_row(columns_.types[row])]++;
-    const auto router = static_cast<RouterId>(code - 1);
-    const Context context{decode_hop(take_value_if(code != 0, sequences[2]), router), router,
-                          decode_hop(take_value_if(code != 0, sequences[3]), router)};
-    uint64_t& packed = history.get_value();
-    packed = select_value(code != 0, context.pack(), packed);
+    uint64_t& index = history.get_value();
+    context_indexes[row] = index = select_value(code != 0, context_count, index);
+    routers[context_count] = code - 1;
+    context_count += code != 0;
+  }
+  // This loop can be vectorized.
+  uint64_t* const hops = sequences_[2].data();
+  for (uint32_t index = 0; index < std::max(context_count, 1U); ++index) {
+    hops[index] = uint64_t{routers[index]} << 32 |
+                  uint64_t{decode_hop(hops[index], routers[index])} << 16 |
+                  decode_hop(sequences_[3][index], routers[index]);
+  }
+  std::array<uint32_t, 64> versions;
+  versions.fill(cursor.read_value<uint32_t>());
+  uint64_t version_changes = 0;
+  for (uint32_t row = 0; row < row_count; ++row) {
+    const uint64_t packed = hops[context_indexes[row]];
     columns_.contexts[row] = unpack_hops(packed >> 32, packed);
+    version_changes |= sequences_[4][row];
+  }
+  std::fill_n(columns_.versions.begin(), row_count, versions[0]);
+  for (uint32_t row = 0; row < row_count && version_changes != 0; ++row) {
     columns_.versions[row] = versions[columns_.epoch_offsets[row] % versions.size()] +=
         decode_zigzag(sequences_[4][row]);
   }
@@ -260,34 +286,23 @@ uint32_t BlockDecoder::find_row(const Conversation& key) {
                               [&](uint32_t row) { return get_conversation(row) < key; });
 }
 
-void BlockDecoder::append_rows(std::span<const uint32_t> rows, std::vector<RunRow>& output) {
+const BlockColumns& BlockDecoder::decode_rows() {
   using enum ColumnGroup;
-  const BlockColumns& columns = decode_groups(kLeadingAddresses, kTransports, kPeers, kTcpFlags,
-                                              kTimes, kContexts, kMergeResults);
-  const bool has_details = get_order() == RunOrder::kByServer;
-  if (has_details) decode_groups(kRecordDetails);
-  for (const uint32_t row : rows) {
-    RunRow& result = output.emplace_back();
-    result.conversation = get_conversation(row);
-    result.counters = {columns.packets[row], columns.bytes[row],
-                       static_cast<int64_t>(columns.first_us[row]),
-                       static_cast<int64_t>(columns.last_us[row])};
-    result.version = columns.versions[row];
-    result.ttl = has_details ? columns.ttls[row] : 0;
-    result.batch_ordinal = has_details ? columns.batch_ordinals[row] : 0;
-    result.context = columns.contexts[row];
-    result.epoch_offset = columns.epoch_offsets[row];
-    result.tcp_flags = columns.tcp_flags[row];
-    result.status = columns.statuses[row];
-    result.is_reply = (columns.types[row] & kReplyBit) != 0;
-    result.is_secondary = (columns.types[row] & kSecondaryBit) != 0;
-    const bool has_parts = has_details && columns.part_offsets[row] < columns.part_offsets[row + 1];
-    if (!has_parts && columns.merge_indexes[row] == 0) continue;
-    result.details =
-        std::make_unique<RowDetails>(RowDetails{columns.merge_values[columns.merge_indexes[row]]});
-    if (!has_parts) continue;
-    result.details->parts.assign(columns.parts.begin() + columns.part_offsets[row],
-                                 columns.parts.begin() + columns.part_offsets[row + 1]);
+  if (get_order() == RunOrder::kByServer) decode_groups(kRecordDetails);
+  return decode_groups(kLeadingAddresses, kTransports, kPeers, kTcpFlags, kTimes, kContexts,
+                       kMergeResults);
+}
+
+void visit_stripe_blocks(const Run& run, RunOrder order, const StripeEntry& entry,
+                         const std::function<void(BlockDecoder& decoder)>& visit) {
+  prefetch_payload(run.get_file(), entry.offset, entry.size);
+  StripeReader stripe(run.get_file(), order, entry);
+  const std::vector<uint32_t> blocks = stripe.list_blocks();
+  stripe.load_groups(blocks, kAllGroups);
+  const auto decoder = std::make_unique_for_overwrite<BlockDecoder>();
+  for (const uint32_t block : blocks) {
+    decoder->open_block(stripe, block, run.get_scale());
+    visit(*decoder);
   }
 }
 

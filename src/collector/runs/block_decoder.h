@@ -1,10 +1,11 @@
 #pragma once
 
 #include <array>
+#include <functional>
 #include <span>
 #include <vector>
 
-#include "collector/runs/stripe.h"
+#include "collector/runs/run.h"
 
 namespace flowstitch::collector {
 
@@ -12,6 +13,18 @@ namespace flowstitch::collector {
 struct BlockColumns {
   template <typename Value>
   using Values = std::array<Value, kRunBlockRowCount>;
+
+  Counters get_counters(uint32_t row) const {
+    return {packets[row], bytes[row], static_cast<int64_t>(first_us[row]),
+            static_cast<int64_t>(last_us[row])};
+  }
+  const MergeValues& get_merge_values(uint32_t row) const {
+    return merge_values[merge_indexes[row]];
+  }
+  // Empty for a record with one part.
+  std::span<const RecordPart> get_parts(uint32_t row) const {
+    return {parts.data() + part_offsets[row], parts.data() + part_offsets[row + 1]};
+  }
 
   // The distinct leading addresses, and from kRunBlockRowCount on the peer of each pair.
   std::array<NumericAddress, 2 * kRunBlockRowCount> addresses;
@@ -65,13 +78,15 @@ class BlockDecoder {
   Conversation get_conversation(uint32_t row) const;
   // The first row whose conversation is not less than `key`, or the row count.
   uint32_t find_row(const Conversation& key);
-  // Decodes all groups.
-  void append_rows(std::span<const uint32_t> rows, std::vector<RunRow>& output);
+  // Decodes all groups that have values of the rows.
+  const BlockColumns& decode_rows();
 
  private:
   using Sequence = std::array<uint64_t, kRunBlockRowCount + 1>;
 
   void decode_group(ColumnGroup group);
+  template <auto kReader>
+  void run_reader(ByteCursor& cursor);
   // Decodes kCount sequences, and returns their first values.
   template <size_t kCount>
   std::array<const uint64_t*, kCount> read_sequences(ByteCursor& cursor);
@@ -95,5 +110,9 @@ class BlockDecoder {
   BlockColumns columns_;
   std::array<Sequence, 5> sequences_;
 };
+
+// Reads all of a stripe, and passes a decoder on each of its blocks.
+void visit_stripe_blocks(const Run& run, RunOrder order, const StripeEntry& entry,
+                         const std::function<void(BlockDecoder& decoder)>& visit);
 
 }  // namespace flowstitch::collector

@@ -29,6 +29,9 @@ size_t decode_integers(ByteCursor& cursor, std::span<uint64_t> output);
 inline uint64_t encode_zigzag(uint64_t value) { return value << 1 ^ -(value >> 63); }
 inline uint64_t decode_zigzag(uint64_t code) { return code >> 1 ^ -(code & 1); }
 
+// One load or store of a word holds this many bits at any position.
+inline constexpr unsigned kMaxShortBitCount = 56;
+
 // Packs values of 0 to 63 bits, least significant bit first.
 class BitWriter {
  public:
@@ -37,7 +40,7 @@ class BitWriter {
 
   // `value` must be less than 2^width.
   void write_bits(uint64_t value, unsigned width) {
-    if (width > 56) [[unlikely]] {
+    if (width > kMaxShortBitCount) [[unlikely]] {
       write_short_bits(value & UINT32_MAX, 32);
       return write_short_bits(value >> 32, width - 32);
     }
@@ -46,7 +49,7 @@ class BitWriter {
   // Appends the byte count as a varint, and the bytes.
   void append_to(std::string& output) const;
 
- private:
+  // For at most kMaxShortBitCount bits.
   void write_short_bits(uint64_t value, unsigned width) {
     pending_ |= value << pending_width_;
     pending_width_ += width;
@@ -56,6 +59,7 @@ class BitWriter {
     pending_width_ %= 8;
   }
 
+ private:
   char* begin_;
   char* next_;
   uint64_t pending_ = 0;
@@ -69,12 +73,19 @@ class BitReader {
   explicit BitReader(ByteCursor& cursor);
 
   bool is_empty() const { return size_ == 0; }
+  // For at most kMaxShortBitCount bits.
+  uint64_t read_short_bits(size_t width) {
+    const uint64_t bits =
+        load_value<uint64_t>(bytes_ + std::min(position_ / 8, size_)) >> position_ % 8;
+    position_ += width;
+    return bits & ((uint64_t{1} << width) - 1);
+  }
   uint64_t read_bits(unsigned width) {
     const char* bytes = bytes_ + std::min(position_ / 8, size_);
     const unsigned shift = position_ % 8;
     position_ += width;
     uint64_t bits = load_value<uint64_t>(bytes) >> shift;
-    if (width > 56) [[unlikely]]
+    if (width > kMaxShortBitCount) [[unlikely]]
       bits |= load_value<uint64_t>(bytes, 1) << 1 << (63 - shift);
     return bits & ((uint64_t{1} << width) - 1);
   }

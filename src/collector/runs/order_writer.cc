@@ -1,70 +1,64 @@
 #include "collector/runs/order_writer.h"
 
-#include <algorithm>
+#include <mutex>
 
 #include "common/base/cancellation.h"
 
 namespace flowstitch::collector {
 
-std::vector<Conversation> choose_splitters(std::vector<Conversation> samples,
-                                           size_t partition_count) {
-  std::ranges::sort(samples);
-  std::vector<Conversation> splitters;
-  for (size_t index = 1; index < partition_count && !samples.empty(); ++index) {
-    const Conversation& sample = samples[index * samples.size() / partition_count];
-    if (splitters.empty() || splitters.back() < sample) splitters.push_back(sample);
-  }
-  return splitters;
-}
+template <int kIpVersion>
+void OrderWriter<kIpVersion>::add_partitions(std::span<const size_t> row_counts,
+                                             const PartitionReader& read_partition, bool is_last) {
+  using SortedRows = std::span<const SortEntry<kIpVersion>>;
+  // The pending rows precede the partitions.
+  std::vector<size_t> offsets = {0, pending_rows_.size()};
+  for (const size_t row_count : row_counts) offsets.push_back(offsets.back() + row_count);
+  std::vector<RowSorter<kIpVersion>> sorters(options_.threads.thread_count);
+  const auto visit_rows = [&](size_t begin, size_t thread_index, const auto& visit) {
+    RowSorter<kIpVersion>& sorter = sorters[thread_index];
+    for (const size_t end = std::min(begin + kStripeRowCount, offsets.back()); begin < end;) {
+      const size_t index = std::ranges::upper_bound(offsets, begin) - offsets.begin() - 1;
+      index == 0 ? sorter.add_sorted_rows(pending_rows_) : read_partition(index - 1, sorter);
+      const size_t count = std::min(end, offsets[index + 1]) - begin;
+      visit(sorter.sort_rows().subspan(begin - offsets[index], count));
+      begin += count;
+    }
+  };
 
-void OrderWriter::add_partitions(std::span<const std::span<RunRow>> partitions) {
-  std::vector<size_t> offsets = {pending_rows_.size()};
-  for (const std::span<RunRow> rows : partitions) offsets.push_back(offsets.back() + rows.size());
-  sorted_rows_.resize(offsets.back());
-  std::ranges::transform(pending_rows_, sorted_rows_.begin(), [](RunRow& row) { return &row; });
-  run_tasks(partitions.size(), options_.threads, [&](size_t index, size_t /*thread_index*/) {
+  const size_t stripe_count = (offsets.back() + is_last * (kStripeRowCount - 1)) / kStripeRowCount;
+  std::vector<std::pair<std::string, StripeEntry>> stripes(stripe_count);
+  std::mutex mutex;
+  size_t written_count = 0;
+  run_tasks(stripe_count, options_.threads, [&](size_t index, size_t thread_index) {
     check_not_cancelled(options_.cancellation);
-    sort_run_rows(partitions[index],
-                  std::span(sorted_rows_).subspan(offsets[index], partitions[index].size()));
+    const auto encoder = std::make_unique<StripeEncoder>(encoding_);
+    visit_rows(index * kStripeRowCount, thread_index,
+               [&](SortedRows rows) { encoder->add_rows(rows); });
+    std::string encoded = encoder->finish_stripe(stripes[index].second);
+    const std::lock_guard lock(mutex);
+    stripes[index].first = std::move(encoded);
+    for (; written_count < stripe_count && !stripes[written_count].first.empty(); ++written_count) {
+      auto& [content, entry] = stripes[written_count];
+      entry.offset = pages_.get_offset();
+      pages_.append_payload(std::string(std::move(content)));
+      footer_.add_stripe(encoding_.order, entry);
+    }
   });
-  const size_t written_count = write_stripes(sorted_rows_, /*is_last_call=*/false);
-  std::vector<RunRow> remaining_rows;
-  remaining_rows.reserve(sorted_rows_.size() - written_count);
-  for (RunRow* row : std::span(sorted_rows_).subspan(written_count))
-    remaining_rows.push_back(std::move(*row));
-  pending_rows_ = std::move(remaining_rows);
+
+  std::vector<RunRow<kIpVersion>> remaining_rows;
+  DetailsPool remaining_details;
+  visit_rows(stripe_count * kStripeRowCount, 0, [&](SortedRows rows) {
+    for (const auto& [key, values] : rows) {
+      remaining_rows.push_back({key, *values});
+      if (values->has_details)
+        remaining_rows.back().values.set_details(*values->details, remaining_details);
+    }
+  });
+  pending_rows_.swap(remaining_rows);
+  pending_details_.swap(remaining_details);
 }
 
-void OrderWriter::finish_order() {
-  sorted_rows_.clear();
-  for (RunRow& row : pending_rows_) sorted_rows_.push_back(&row);
-  write_stripes(sorted_rows_, /*is_last_call=*/true);
-}
-
-size_t OrderWriter::write_stripes(std::span<const RunRow* const> rows, bool is_last_call) {
-  const auto is_ipv4 = [](const RunRow* row) { return row->conversation.leading.ip_version == 4; };
-  const size_t ipv4_count = std::ranges::partition_point(rows, is_ipv4) - rows.begin();
-  std::vector<std::span<const RunRow* const>> stripes;
-  size_t begin = 0;
-  while (begin < rows.size()) {
-    const size_t end =
-        std::min<size_t>(begin + kStripeRowCount, begin < ipv4_count ? ipv4_count : rows.size());
-    if (end == rows.size() && !is_last_call) break;
-    stripes.push_back(rows.subspan(begin, end - begin));
-    begin = end;
-  }
-  std::vector<std::string> contents(stripes.size());
-  std::vector<StripeEntry> entries(stripes.size());
-  run_tasks(stripes.size(), options_.threads, [&](size_t index, size_t /*thread_index*/) {
-    check_not_cancelled(options_.cancellation);
-    contents[index] = encode_stripe(stripes[index], encoding_, entries[index]);
-  });
-  for (size_t index = 0; index < stripes.size(); ++index) {
-    entries[index].offset = pages_.get_offset();
-    pages_.append_payload(contents[index]);
-    footer_.add_stripe(encoding_.order, entries[index]);
-  }
-  return begin;
-}
+template class OrderWriter<4>;
+template class OrderWriter<6>;
 
 }  // namespace flowstitch::collector

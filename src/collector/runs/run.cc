@@ -2,8 +2,7 @@
 
 #include <algorithm>
 
-#include "common/batch/flow_fingerprint.h"
-#include "common/batch/part_columns.h"
+#include "collector/runs/record_hash.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -67,14 +66,13 @@ uint64_t hash_run_epoch(uint64_t hash, const RunEpoch& epoch) {
 }
 
 uint64_t hash_batch_record(const FlowRecord& record, uint64_t repeat_count) {
-  uint64_t hash = mix_hash(compute_flow_fingerprint(record.key), repeat_count);
-  hash = mix_hash(mix_hash(hash, record.context.pack()),
-                  uint64_t{record.version} << 8 | record.tcp_flags);
-  for (const RecordPart& part : record.parts) {
-    hash = mix_hash(mix_hash(mix_hash(hash, part.packets), part.bytes), pack_ttl(part));
-    hash = mix_hash(mix_hash(hash, part.first_us), part.last_us);
-  }
-  return hash;
+  const NumericKey key = make_numeric_key(record.key);
+  const auto hash_endpoint = record.key.ip_version == 4 ? hash_row_address<4> : hash_row_address<6>;
+  return hash_record_parts(
+      hash_record_head(hash_endpoint(key.source), hash_endpoint(key.destination),
+                       pack_transport(key.src_port, key.protocol, key.dst_port), repeat_count,
+                       record.context, record.version, record.tcp_flags),
+      record.parts);
 }
 
 Run::Run(RunFilePointer file) : file_(std::move(file)) {

@@ -2,6 +2,9 @@
 
 #include <fcntl.h>
 #include <xxhash.h>
+#ifdef __x86_64__
+#include <xxh_x86dispatch.h>  // Makes XXH3 choose its vector instructions at run time.
+#endif
 
 #include <algorithm>
 #include <array>

@@ -17,7 +17,7 @@ namespace flowstitch::collector {
 
 struct RunWriterOptions {
   ThreadOptions threads;
-  // For the rows that are sorted at once. Writing an epoch takes 3 further bytes per record.
+  // For the rows that are sorted at once. An epoch that exceeds it is decoded several times.
   size_t memory_bytes = size_t{448} << 20;
   std::stop_token cancellation;
 };
@@ -30,6 +30,8 @@ struct EpochRows {
   // Passes a chunk with the batch's row numbers. Called on several threads.
   std::function<void(size_t batch_index, RowKind kind, const std::function<void(RowChunk&)>& visit)>
       visit_batch;
+  // Ascending. Each other row is the only record of a flow that counts in full.
+  std::function<std::vector<uint32_t>(size_t batch_index)> list_changed_rows;
 };
 
 // The result is usually merged within an hour, so it is compressed less.

@@ -4,7 +4,6 @@
 #include <numeric>
 
 #include "collector/index/varint.h"
-#include "collector/runs/block_encoder.h"
 #include "collector/runs/integer_codec.h"
 
 namespace flowstitch::collector {
@@ -31,37 +30,44 @@ void visit_stored_groups(RunOrder order, size_t block_count, Visitor visit) {
 
 }  // namespace
 
-std::string encode_stripe(std::span<const RunRow* const> rows, const EncodingOptions& options,
-                          StripeEntry& entry) {
-  entry = {.first_address = rows.front()->conversation.leading,
-           .last_address = rows.back()->conversation.leading,
-           .row_count = rows.size()};
-  std::string output;
-  std::vector<EncodedGroups> blocks;
-  for (uint64_t previous_high = entry.first_address.high; !rows.empty();) {
-    const auto block = rows.first(std::min<size_t>(rows.size(), kRunBlockRowCount));
-    rows = rows.subspan(block.size());
-    blocks.push_back(encode_run_block(block, options));
-    uint16_t min_client_port = UINT16_MAX;
-    for (const RunRow* row : block)
-      min_client_port = std::min(min_client_port, get_client_port(row->conversation.transport));
-    const Conversation& key = block[0]->conversation;
-    // Reversed bytes make the varints of IPv4 addresses short.
-    for (const uint64_t value :
-         {__builtin_bswap64(key.leading.high - previous_high), key.leading.low,
-          __builtin_bswap64(key.peer_high), key.peer_low, key.transport, uint64_t{min_client_port}})
-      append_varint(value, output);
-    previous_high = key.leading.high;
-    for (const std::string& group : blocks.back()) append_varint(group.size(), output);
+void StripeEncoder::finish_block() {
+  const Conversation key = rows_.get_conversation(0);
+  if (blocks_.empty()) {
+    entry_.first_address = key.leading;
+    previous_high_ = key.leading.high;
   }
-  entry.directory_size = output.size();
-  visit_stored_groups(options.order, blocks.size(), [&](size_t block_index, size_t group) {
-    output += blocks[block_index][group];
+  entry_.last_address = rows_.get_conversation(rows_.row_count - 1).leading;
+  entry_.row_count += rows_.row_count;
+  uint16_t min_client_port = UINT16_MAX;
+  for (const uint64_t transport : std::span(rows_.transports).first(rows_.row_count))
+    min_client_port = std::min(min_client_port, get_client_port(transport));
+  // Reversed bytes make the varints of IPv4 addresses short.
+  for (const uint64_t value :
+       {__builtin_bswap64(key.leading.high - previous_high_), key.leading.low,
+        __builtin_bswap64(key.peer_high), key.peer_low, key.transport, uint64_t{min_client_port}})
+    append_varint(value, directory_);
+  previous_high_ = key.leading.high;
+  for (const std::string& group : blocks_.emplace_back(encode_run_block(rows_, options_)))
+    append_varint(group.size(), directory_);
+  rows_.clear_rows();
+}
+
+std::string StripeEncoder::finish_stripe(StripeEntry& entry) {
+  if (rows_.row_count > 0) finish_block();
+  entry = std::exchange(entry_, {});
+  std::string output = std::exchange(directory_, {});
+  entry.size = entry.directory_size = output.size();
+  for (const EncodedGroups& block : blocks_) {
+    for (const std::string& group : block) entry.size += group.size();
+  }
+  output.reserve(entry.size);
+  visit_stored_groups(options_.order, blocks_.size(), [&](size_t block_index, size_t group) {
+    output += blocks_[block_index][group];
     if (group == static_cast<size_t>(ColumnGroup::kLeadingAddresses))
       entry.address_end = output.size();
     if (group == static_cast<size_t>(ColumnGroup::kServerPorts)) entry.port_end = output.size();
   });
-  entry.size = output.size();
+  blocks_.clear();
   return output;
 }
 

@@ -6,7 +6,7 @@
 #include <string>
 #include <vector>
 
-#include "collector/runs/block_format.h"
+#include "collector/runs/block_encoder.h"
 #include "collector/runs/run_file.h"
 
 namespace flowstitch::collector {
@@ -24,9 +24,35 @@ struct StripeEntry {
   uint64_t row_count = 0;
 };
 
-// `rows` are 1 to kStripeRowCount sorted rows of one IP version. Sets `entry` except its offset.
-std::string encode_stripe(std::span<const RunRow* const> rows, const EncodingOptions& options,
-                          StripeEntry& entry);
+// Encodes one stripe after another. It takes about 200 KB, so it belongs on the heap.
+class StripeEncoder {
+ public:
+  explicit StripeEncoder(const EncodingOptions& options) : options_(options) {}
+
+  // A stripe has 1 to kStripeRowCount ascending rows of one IP version. Their details must live
+  // until it is finished.
+  template <int kIpVersion>
+  void add_rows(std::span<const SortEntry<kIpVersion>> rows) {
+    while (!rows.empty()) {
+      const size_t count = std::min(rows.size(), kRunBlockRowCount - rows_.row_count);
+      rows_.append_rows(rows.first(count), options_.scale);
+      rows = rows.subspan(count);
+      if (rows_.row_count == kRunBlockRowCount) finish_block();
+    }
+  }
+  // Sets `entry` except its offset.
+  std::string finish_stripe(StripeEntry& entry);
+
+ private:
+  void finish_block();
+
+  const EncodingOptions options_;
+  BlockRows rows_;
+  StripeEntry entry_;
+  uint64_t previous_high_ = 0;  // Of the latest block's first leading address.
+  std::string directory_;
+  std::vector<EncodedGroups> blocks_;
+};
 
 struct BlockEntry {
   Conversation first_key;

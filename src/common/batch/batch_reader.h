@@ -28,6 +28,7 @@ class BatchReader {
 
   const BatchInfo& get_info() const { return info_; }
   uint32_t get_record_count() const { return record_count_; }
+  uint64_t get_content_checksum() const { return sections_.get_table_checksum(); }
   bool has_ttls() const { return sections_.get_version() != kLegacyBatchVersion; }
 
   const AddressDictionary& get_sources() const {
@@ -46,6 +47,9 @@ class BatchReader {
   }
   // pack_ttl of the union over each record's parts. Requires has_ttls().
   const Column& get_ttls() const { return load_section(ttls_, kTtlSection); }
+
+  // Requires has_ttls() and load_all_sections.
+  bool has_several_parts(uint32_t row) const { return !parts_.empty() && parts_[0]->has_part(row); }
 
   uint32_t get_source_index(uint32_t row) const { return get_source_runs().get_rank(row + 1) - 1; }
   NumericKey read_key(uint32_t row) const;
