@@ -1,7 +1,7 @@
 #include "admin/publish/publisher.h"
 #include "cli/command.h"
 #include "client/console/status_text.h"
-#include "feed/area_tracker.h"
+#include "common/igp/router_table.h"
 #include "router/live/interface_map.h"
 
 namespace flowstitch {
@@ -15,13 +15,12 @@ void run_publish(const std::string& config_path, const admin::PublishOptions& op
         router::read_interface_map(path, names, router);
     }
   };
-  const auto check_routers = [](feed::Igp igp, const Deployment& deployment,
-                                const std::string& path) {
-    feed::read_router_map(igp, path, deployment.get_router_names());
+  const auto check_routers = [](Igp igp, const Deployment& deployment, const std::string& path) {
+    read_router_map(igp, path, deployment.get_router_names());
   };
   admin::publish_revision(config_path, options,
-                          {check_interfaces, std::bind_front(check_routers, feed::Igp::kOspf),
-                           std::bind_front(check_routers, feed::Igp::kIsis)});
+                          {check_interfaces, std::bind_front(check_routers, Igp::kOspf),
+                           std::bind_front(check_routers, Igp::kIsis)});
 }
 
 void add_publish_command(CLI::App& app) {

@@ -10,10 +10,18 @@ void add_live_router_options(CLI::App& command) {
   const auto options = std::make_shared<router::RouterNodeOptions>();
   const auto live_options = std::make_shared<router::LiveRouterOptions>();
   add_role_options(command, *options);
+  router::InterfaceOptions& interfaces = live_options->interfaces;
+  command.add_option("--interfaces", interfaces.table_path,
+                     "CSV file that maps interfaces to neighbors. Default: the deployment's "
+                     "interfaces.csv, or without one the IGP's adjacencies");
   command
-      .add_option("--interfaces", live_options->interfaces_path,
-                  "Capture forwarded traffic; the CSV file maps interfaces to neighbors")
-      ->required();
+      .add_option("--port-alias", interfaces.alias_pattern,
+                  "Name external ports by the first group of this pattern in their alias")
+      ->type_name("REGEX");
+  command
+      .add_option("--frr-directory", interfaces.frr_directory,
+                  "Directory with the sockets isisd.vty and ospfd.vty")
+      ->capture_default_str();
   command
       .add_option("--capture-buffer-kib", live_options->capture_buffer_kib,
                   "Total size of the kernel's capture rings; by default 896 for each CPU")

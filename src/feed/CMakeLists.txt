@@ -1,1 +1,1 @@
-add_module(MODULES common/formats common/revision common/upload)
+add_module(MODULES common/igp common/revision common/upload)

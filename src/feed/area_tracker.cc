@@ -6,8 +6,6 @@
 #include <utility>
 
 #include "common/base/log.h"
-#include "common/formats/router_index.h"
-#include "common/formats/table_reader.h"
 
 namespace flowstitch::feed {
 namespace {
@@ -61,27 +59,6 @@ bool is_leaf(const Lsa& lsa) {
 
 bool has_own_adjacency(const AreaDatabase& database, const Adjacencies& adjacencies) {
   return !list_neighbors(adjacencies, database.own_router_id).empty();
-}
-
-IgpRouterMap read_router_map(Igp igp, const std::string& path,
-                             const std::vector<std::string>& router_names) {
-  enum Column : size_t { kRouter, kRouterId };
-  const TableSchema schema{
-      {{"router", {"name"}},
-       igp == Igp::kOspf
-           ? TableColumn{"router_id", {"ospf_router_id", "id"}}
-           : TableColumn{"system_id", {"router_id", "isis_system_id", "sysid", "net", "id"}}}};
-  const RouterIndex index(router_names);
-  IgpRouterMap routers;
-  read_table(path, schema, [&](const TableRow& row) {
-    const RouterId router = index.get_router_id(row.get_text(kRouter));
-    if (routers.emplace(parse_router_id(igp, row.get_text(kRouterId)), router).first->second !=
-        router) {
-      throw InputError("id {} belongs to two routers", row.get_text(kRouterId));
-    }
-  });
-  if (routers.empty()) throw InputError("{} lists no routers", path);
-  return routers;
 }
 
 AreaTracker::AreaTracker(Igp igp, const IgpTiming& timing, IgpRouterMap routers, Feed& feed)

@@ -7,8 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "common/igp/router_table.h"
 #include "feed/feed.h"
-#include "feed/link_state_database.h"
 
 namespace flowstitch::feed {
 
@@ -27,12 +27,6 @@ struct IgpTiming {
   // For FeedOptions. An event's time is the middle of its window.
   int64_t get_time_error_us() const { return convergence_us + get_max_window_us() / 2; }
 };
-
-using IgpRouterMap = std::map<IgpId, RouterId>;
-
-// Reads a table of `router,router_id`, or of `router,system_id` for IS-IS. Throws InputError.
-IgpRouterMap read_router_map(Igp igp, const std::string& path,
-                             const std::vector<std::string>& router_names);
 
 // Otherwise the database is empty or stale.
 bool has_own_adjacency(const AreaDatabase& database, const Adjacencies& adjacencies);

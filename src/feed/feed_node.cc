@@ -2,6 +2,8 @@
 
 #include <unistd.h>
 
+#include <filesystem>
+
 #include "common/net/worker_executor.h"
 #include "common/revision/admission.h"
 #include "common/revision/follower.h"
@@ -13,6 +15,22 @@ namespace {
 
 // Sources are read at each tick, so this bounds the delay of an event.
 constexpr int64_t kFeedTickUs = 5 * kMillisecondUs;
+
+// "auto" chooses OSPF unless only IS-IS has a table.
+FeedNodeOptions choose_router_table(FeedNodeOptions options, const Deployment& deployment) {
+  if (options.igp.empty()) return options;
+  const auto get_path = [&](Igp igp) {
+    return deployment.directory + "/" + get_router_table_name(igp);
+  };
+  if (options.igp == "isis" ||
+      (options.igp == "auto" && !std::filesystem::exists(get_path(Igp::kOspf)) &&
+       std::filesystem::exists(get_path(Igp::kIsis)))) {
+    options.isis_routers_path = get_path(Igp::kIsis);
+  } else {
+    options.ospf_routers_path = get_path(Igp::kOspf);
+  }
+  return options;
+}
 
 std::unique_ptr<FeedSource> make_source(const FeedNodeOptions& options,
                                         FeedEnvironment environment) {
@@ -54,13 +72,14 @@ void run_feed(const FeedNodeOptions& options) {
     const ObjectId id{epoch, ObjectKind::kRoutingHistory, 0, incarnation, sequence++};
     uploader->add_objects(runtime.get_time_us(), {{{id, SharedBytes(std::move(history))}}});
   };
-  const std::unique_ptr<FeedSource> source = make_source(
-      options, {{.timing = deployment.timing,
-                 .controller_count = static_cast<uint16_t>(deployment.controllers.size()),
-                 .incarnation = incarnation},
-                load_initial_topology(deployment),
-                runtime.get_transport(),
-                upload_history});
+  const std::unique_ptr<FeedSource> source =
+      make_source(choose_router_table(options, deployment),
+                  {{.timing = deployment.timing,
+                    .controller_count = static_cast<uint16_t>(deployment.controllers.size()),
+                    .incarnation = incarnation},
+                   load_initial_topology(deployment),
+                   runtime.get_transport(),
+                   upload_history});
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     uploader->set_shards(next.deployment.get_shard_layout());
     source->set_nodes(load_initial_topology(next.deployment),

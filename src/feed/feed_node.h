@@ -8,6 +8,8 @@ namespace flowstitch::feed {
 
 struct FeedNodeOptions {
   NodeOptions node;
+  // "ospf", "isis" or "auto": follows it with the router table in the deployment's directory.
+  std::string igp;
   std::string ospf_routers_path;
   std::string ospf_socket_path = "/run/frr/ospfd.vty";
   std::string isis_routers_path;

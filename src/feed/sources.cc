@@ -9,10 +9,10 @@
 
 #include "common/base/elapsed.h"
 #include "common/base/log.h"
+#include "common/igp/frr_reader.h"
+#include "common/igp/vty_client.h"
 #include "feed/event_lines.h"
-#include "feed/frr_reader.h"
 #include "feed/igp_tracker.h"
-#include "feed/vty_client.h"
 
 namespace flowstitch::feed {
 namespace {
@@ -110,8 +110,7 @@ class FrrSource : public FeedSource {
 
   void collect_metrics(Metrics& metrics) const override {
     tracker_.collect_metrics(metrics);
-    const bool is_ospf = options_.igp == Igp::kOspf;
-    metrics.push_back({fmt::format("feed_{}_poll_failures_total", is_ospf ? "ospf" : "isis"),
+    metrics.push_back({fmt::format("feed_{}_poll_failures_total", get_igp_keyword(options_.igp)),
                        "Failed reads of the routing daemon's database",
                        static_cast<double>(failure_count_)});
   }
@@ -122,7 +121,7 @@ class FrrSource : public FeedSource {
   }
 
   LinkStateDatabase read_database() {
-    if (!reader_) reader_ = options_.igp == Igp::kOspf ? make_ospf_reader() : make_isis_reader();
+    if (!reader_) reader_ = make_frr_reader(options_.igp);
     return reader_->read_database([this](const std::string& command) {
       return client_.run_command(command, stop_.get_token());
     });

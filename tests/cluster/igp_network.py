@@ -54,15 +54,22 @@ class IgpNetwork(LiveNetwork):
             self.enable_forwarding(router)
             self.run_ip(router, f"address add {get_loopback(router)}/32 dev lo")
         for index, segment in enumerate(self.segments):
-            name = f"to-{segment.routers}"
-            if len(segment.routers) == 2:
-                peer = f"peer name {name} netns {self.get_namespace(segment.routers[1])}"
-                self.run_ip(segment.routers[0], f"link add {name} type veth {peer}")
-            else:
-                self.create_bridge(name, segment.routers)
-            for router in segment.routers:
-                self.run_ip(router, f"address add 10.0.{index}.{get_number(router)}/24 dev {name}")
-                self.run_ip(router, f"link set {name} up")
+            self.create_segment(index, segment)
+            self.enable_segment(segment)
+
+    def create_segment(self, index, segment):
+        name = f"to-{segment.routers}"
+        if len(segment.routers) == 2:
+            peer = f"peer name {name} netns {self.get_namespace(segment.routers[1])}"
+            self.run_ip(segment.routers[0], f"link add {name} type veth {peer}")
+        else:
+            self.create_bridge(name, segment.routers)
+        for router in segment.routers:
+            self.run_ip(router, f"address add 10.0.{index}.{get_number(router)}/24 dev {name}")
+
+    def enable_segment(self, segment):
+        for router in segment.routers:
+            self.run_ip(router, f"link set to-{segment.routers} up")
 
     def create_bridge(self, name, routers):
         self.run_ip("management", f"link add {name} up type bridge")

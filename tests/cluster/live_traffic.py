@@ -3,12 +3,15 @@
 Usage: live_traffic.py serve ADDRESS
        live_traffic.py send ADDRESS FIRST_PORT SECONDS
        live_traffic.py burst ADDRESS FLOWS PACKETS_PER_FLOW PACKET_BYTES TTL [SECONDS [TTL_STEP]]
+       live_traffic.py steady ADDRESS
+       live_traffic.py ports ADDRESS COUNT
        live_traffic.py tunnel INTERFACE udp-sender|tcp-server|tcp-client ADDRESS PORT
 """
 
 import fcntl
 import json
 import os
+import signal
 import socket
 import struct
 import sys
@@ -93,6 +96,28 @@ def send_bursts(
                 udp_socket.sendto(bytes(packet_bytes - UDP_HEADER_BYTES), (address, port))
 
 
+def send_until_terminated(address: str) -> None:
+    """Print a JSON list of [source port, packet count, byte count] after SIGTERM."""
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    ports = range(1000, 1000 + FLOW_COUNT)
+    round_count = 0
+    while True:
+        flows = send_udp_flows(address, ports, 0.5)
+        round_count += 1
+        if signal.SIGTERM in signal.sigpending():
+            break
+    print(json.dumps([[port, *(round_count * count for count in flow)] for port, *flow in flows]))
+
+
+def send_from_ports(address: str, port_count: int) -> None:
+    """Send 100 + N bytes through each interface portN, from the UDP port 2000 + N."""
+    for index in range(port_count):
+        with socket.socket(type=socket.SOCK_DGRAM) as udp_socket:
+            udp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_BINDTODEVICE, b"port%d" % index)
+            udp_socket.bind(("", 2000 + index))
+            udp_socket.sendto(bytes(100 + index - UDP_HEADER_BYTES), (address, SERVER_PORT))
+
+
 def run_tunnel(interface: str, mode: str, address: tuple[str, int]) -> None:
     """Carry IPv4 packets in one direction. Only the mode tcp-client receives them."""
     device = os.open("/dev/net/tun", os.O_RDWR)
@@ -117,6 +142,10 @@ if __name__ == "__main__":
         serve_connections(sys.argv[2])
     elif sys.argv[1] == "tunnel":
         run_tunnel(sys.argv[2], sys.argv[3], (sys.argv[4], int(sys.argv[5])))
+    elif sys.argv[1] == "steady":
+        send_until_terminated(sys.argv[2])
+    elif sys.argv[1] == "ports":
+        send_from_ports(sys.argv[2], int(sys.argv[3]))
     elif sys.argv[1] == "burst":
         send_bursts(sys.argv[2], *map(int, sys.argv[3:]))
     else:

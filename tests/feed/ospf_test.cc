@@ -1,7 +1,7 @@
 #include <gtest/gtest-spi.h>
 
+#include "common/igp/frr_reader.h"
 #include "feed/area_tracker.h"
-#include "feed/frr_reader.h"
 #include "tests/feed/feed_fixture.h"
 
 namespace flowstitch::feed {

@@ -33,6 +33,10 @@ std::string format_gap_details(const Json& gap) {
                        get_count_text(gap, "packet_count"),
                        gap.at("next_router").get<std::string>());
   }
+  if (reason == "unmapped_link") {
+    return fmt::format("the interface map lacks the IGP neighbor of {}",
+                       fmt::join(gap.value("interfaces", std::vector<std::string>()), ", "));
+  }
   return reason == "not_recording" ? fmt::format("for {:.3f} s", seconds) : "";
 }
 

@@ -29,6 +29,7 @@ Json describe_gap(const Deployment& deployment, const pb::Gap& gap) {
   if (gap.reason() == pb::Gap::LINK_LOSS) {
     result["next_router"] = describe_router(deployment, gap.next_router());
   }
+  for (const std::string& name : gap.interfaces()) result["interfaces"].push_back(name);
   return result;
 }
 

@@ -234,6 +234,7 @@ void CoveragePeriod::add_gap(const pb::Gap& gap, uint64_t epoch_count) {
   total.set_router(gap.router());
   total.set_reason(gap.reason());
   total.set_next_router(gap.next_router());
+  for (const std::string& name : gap.interfaces()) add_gap_interface(name, total);
   total.set_path_count(std::max(total.path_count(), gap.path_count()));
   total.set_expected_loss(total.expected_loss() + gap.expected_loss());
   total.set_refused_flow_count(total.refused_flow_count() + gap.refused_flow_count());

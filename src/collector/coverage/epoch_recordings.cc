@@ -118,7 +118,8 @@ class RecordingsReader {
     for (const auto& gaps : router_gaps_) {
       for (const auto& [reason, gap] : gaps) {
         RouterRecording& router = recordings_.routers[gap.router()];
-        router.gap_indexes.push_back(recordings_.gaps.size());
+        // An unmapped link splits paths, but no hash is lost.
+        if (reason != pb::Gap::UNMAPPED_LINK) router.gap_indexes.push_back(recordings_.gaps.size());
         router.has_observed_all = router.has_observed_all && !hides_contexts(reason);
         recordings_.gaps.push_back(gap);
       }
@@ -210,6 +211,8 @@ class RecordingsReader {
         recordings_.routers[router].has_observed_all = false;
       }
       add_totals(router, valid.manifest);
+      for (const std::string& name : valid.manifest.unmapped_links())
+        add_gap_interface(name, find_or_add_gap(router, pb::Gap::UNMAPPED_LINK));
       add_drops(router, valid.manifest, pb::Gap::CAPTURE_DROP);
       add_drops(router, valid.manifest, pb::Gap::ADDRESS_REWRITE);
       try {
@@ -294,6 +297,12 @@ class RecordingsReader {
 };
 
 }  // namespace
+
+void add_gap_interface(const std::string& name, pb::Gap& gap) {
+  constexpr int kMaxInterfaceCount = 32;
+  if (gap.interfaces_size() < kMaxInterfaceCount && std::ranges::count(gap.interfaces(), name) == 0)
+    gap.add_interfaces(name);
+}
 
 const ContextRecording* EpochRecordings::find_context(const Context& context) const {
   const RouterRecording& router = routers[context.router];

@@ -89,4 +89,7 @@ EpochRecordings read_recordings(const CoverageConfig& config, const EpochSnapsho
                                 std::span<const DecodedManifest> manifests,
                                 const ExternalEvidence* evidence = nullptr);
 
+// Adds `name` to Gap.interfaces, unless that has it or is full.
+void add_gap_interface(const std::string& name, pb::Gap& gap);
+
 }  // namespace flowstitch::collector

@@ -40,36 +40,6 @@ class PortNameIndex {
   std::unordered_map<std::string, PortIndex> indexes_;
 };
 
-// Finds the first matching rule, and tries only the patterns with a wildcard in turn.
-class RuleIndex {
- public:
-  using Rule = InterfaceMap::Rule;
-
-  explicit RuleIndex(const std::vector<Rule>& rules) {
-    for (const Rule& rule : rules) {
-      if (rule.pattern.find_first_of("*?[\\") == std::string::npos) {
-        literal_rules_.emplace(rule.pattern, &rule);
-      } else {
-        wildcard_rules_.push_back(&rule);
-      }
-    }
-  }
-
-  const Rule* find_rule(const std::string& name) const {
-    const auto entry = literal_rules_.find(name);
-    const Rule* literal_rule = entry == literal_rules_.end() ? nullptr : entry->second;
-    for (const Rule* rule : wildcard_rules_) {
-      if (literal_rule != nullptr && rule > literal_rule) break;
-      if (fnmatch(rule->pattern.c_str(), name.c_str(), 0) == 0) return rule;
-    }
-    return literal_rule;
-  }
-
- private:
-  std::unordered_map<std::string_view, const Rule*> literal_rules_;
-  std::vector<const Rule*> wildcard_rules_;
-};
-
 // An interface has no context if its neighbor is not known yet, or if it has several.
 InterfaceRole apply_rule(const InterfaceMap::Rule* rule, const std::string& interface_name,
                          const std::optional<IgpNeighbors>& igp_neighbors) {
@@ -114,14 +84,30 @@ InterfaceMap InterfaceMap::resolve_roles(const KernelInterfaces& interfaces) con
   return resolved;
 }
 
-const InterfaceMap::Rule* InterfaceMap::find_rule(const std::string& interface_name) const {
-  return RuleIndex(rules).find_rule(interface_name);
+RuleIndex::RuleIndex(const std::vector<InterfaceMap::Rule>& rules) {
+  for (const InterfaceMap::Rule& rule : rules) {
+    if (rule.pattern.find_first_of("*?[\\") == std::string::npos) {
+      literal_rules_.emplace(rule.pattern, &rule);
+    } else {
+      wildcard_rules_.push_back(&rule);
+    }
+  }
+}
+
+const InterfaceMap::Rule* RuleIndex::find_rule(const std::string& interface_name) const {
+  const auto entry = literal_rules_.find(interface_name);
+  const InterfaceMap::Rule* literal_rule = entry == literal_rules_.end() ? nullptr : entry->second;
+  for (const InterfaceMap::Rule* rule : wildcard_rules_) {
+    if (literal_rule != nullptr && rule > literal_rule) break;
+    if (fnmatch(rule->pattern.c_str(), interface_name.c_str(), 0) == 0) return rule;
+  }
+  return literal_rule;
 }
 
 InterfaceRole InterfaceMap::find_role(const std::string& interface_name) const {
   const auto entry = resolved_roles.find(interface_name);
   if (entry != resolved_roles.end()) return entry->second;
-  return apply_rule(find_rule(interface_name), interface_name, igp_neighbors);
+  return apply_rule(RuleIndex(rules).find_rule(interface_name), interface_name, igp_neighbors);
 }
 
 InterfaceRole InterfaceMap::find_kernel_role(const KernelInterface& interface) const {

@@ -56,11 +56,23 @@ struct InterfaceMap {
   // Returns a map that also has the ports of the aliases of `interfaces`, and that finds their
   // roles in constant time.
   InterfaceMap resolve_roles(const KernelInterfaces& interfaces) const;
-  // Returns nullptr if no rule matches.
-  const Rule* find_rule(const std::string& interface_name) const;
   InterfaceRole find_role(const std::string& interface_name) const;
   // The same, but ignores the kinds of interfaces whose packets pass another interface too.
   InterfaceRole find_kernel_role(const KernelInterface& interface) const;
+};
+
+// Finds the first rule that matches a name, and tries only the patterns with a wildcard in turn.
+class RuleIndex {
+ public:
+  // `rules` must outlive the index.
+  explicit RuleIndex(const std::vector<InterfaceMap::Rule>& rules);
+
+  // Returns nullptr if there is none.
+  const InterfaceMap::Rule* find_rule(const std::string& interface_name) const;
+
+ private:
+  std::unordered_map<std::string_view, const InterfaceMap::Rule*> literal_rules_;
+  std::vector<const InterfaceMap::Rule*> wildcard_rules_;
 };
 
 // The map of a router without a table: every interface follows the IGP.

@@ -9,8 +9,8 @@
 #include <filesystem>
 
 #include "common/base/heap.h"
+#include "common/revision/follower.h"
 #include "router/node/clock_monitor.h"
-#include "router/node/interface_updates.h"
 #include "router/node/port_reporter.h"
 
 namespace flowstitch::router {
@@ -38,6 +38,21 @@ std::string get_pin_path(const std::string& pin_directory, std::string router_na
   return fmt::format("{}/{}{}", pin_directory, kPinDirectoryPrefix, router_name);
 }
 
+void apply_interface_tables(const std::shared_ptr<InterfaceUpdates>& updates,
+                            const Deployment& deployment) {
+  try {
+    updates->apply_deployment(deployment);
+  } catch (const InputError& error) {
+    throw UnappliedChange("keeps its former interface map: {}", error.what());
+  }
+}
+
+void add_unmapped_links(const std::shared_ptr<InterfaceUpdates>& updates, Epoch epoch,
+                        pb::Manifest& manifest) {
+  for (const std::string& name : updates->take_unmapped_links(epoch))
+    manifest.add_unmapped_links(name);
+}
+
 }  // namespace
 
 void remove_all_port_counters(const std::string& pin_directory) {
@@ -53,22 +68,22 @@ void run_live_router(const RouterNodeOptions& options, const LiveRouterOptions& 
   run_router(options, [&](const Deployment& deployment, RouterId router, AdmittedClock& clock) {
     const auto monitor = std::make_shared<ClockMonitor>(clock, deployment.timing.clock_error_us,
                                                         !live_options.trusts_clock);
-    LiveCaptureOptions capture_options{
-        read_interface_map(live_options.interfaces_path, deployment.get_router_names(), router),
-        live_options.capture_buffer_kib, nullptr, live_options.uses_classic_tc};
-    capture_options.timing = deployment.timing;
-    capture_options.clock = {std::bind_front(&AdmittedClock::get_origin_us, &clock)};
-    capture_options.ports = std::make_shared<PortCounters>(PortCounterOptions{
-        get_pin_path(live_options.pin_directory, options.name), capture_options.interfaces,
+    const CaptureClock capture_clock{std::bind_front(&AdmittedClock::get_origin_us, &clock)};
+    const auto updates = std::make_shared<InterfaceUpdates>(live_options.interfaces, deployment,
+                                                            router, capture_clock);
+    const auto ports = std::make_shared<PortCounters>(PortCounterOptions{
+        get_pin_path(live_options.pin_directory, options.name), updates->get_first_map(),
         deployment.timing, live_options.uses_classic_tc, deployment.shard_seed + router,
-        capture_options.clock});
-    const auto updates = std::make_shared<InterfaceUpdates>(live_options.interfaces_path, router);
-    capture_options.take_interface_update =
-        std::bind_front(&InterfaceUpdates::take_update, updates);
-    return Capture{open_live_source(capture_options), kLiveTickUs,
+        capture_clock});
+    return Capture{open_live_source({updates->get_first_map(), live_options.capture_buffer_kib,
+                                     ports, live_options.uses_classic_tc,
+                                     std::bind_front(&InterfaceUpdates::take_update, updates),
+                                     deployment.timing, capture_clock}),
+                   kLiveTickUs,
                    std::bind_front(&ClockMonitor::read_error_us, monitor),
-                   std::bind_front(&InterfaceUpdates::apply_deployment, updates),
-                   capture_options.ports};
+                   std::bind_front(apply_interface_tables, updates),
+                   ports,
+                   std::bind_front(add_unmapped_links, updates)};
   });
 }
 

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "router/live/live_source.h"
+#include "router/node/interface_updates.h"
 #include "router/node/router_node.h"
 
 namespace flowstitch::router {
 
 struct LiveRouterOptions {
-  std::string interfaces_path;
+  InterfaceOptions interfaces;
   std::optional<uint32_t> capture_buffer_kib;
   bool uses_classic_tc = false;
   bool trusts_clock = false;

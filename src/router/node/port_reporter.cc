@@ -39,7 +39,11 @@ pb::Manifest make_port_manifest(const Timing& timing, Epoch epoch) {
 void report_port_counters(const std::shared_ptr<PortCounters>& ports, const RouterOptions& options,
                           RouterEnvironment& environment, int64_t now_us) {
   const Timing timing = options.timing;
-  environment.complete_manifest = std::bind_front(add_port_readings, ports);
+  environment.complete_manifest = [ports, complete_manifest = environment.complete_manifest](
+                                      Epoch epoch, pb::Manifest& manifest) {
+    if (complete_manifest) complete_manifest(epoch, manifest);
+    add_port_readings(ports, epoch, manifest);
+  };
   environment.handle_closed_epoch = [ports, timing,
                                      upload_objects = environment.handle_closed_epoch,
                                      run_after_spooling = environment.run_after_spooling](

@@ -171,6 +171,7 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
   router_options.uses_encoder_thread = true;
   environment.chain =
       &chain.emplace(deployment.timing, router_options.incarnation, *disk, executor);
+  environment.complete_manifest = capture.complete_manifest;
   if (capture.ports) report_port_counters(capture.ports, router_options, environment, start_us);
   TopReporter top_reporter(runtime.get_transport(), *capture.source, start_us,
                            generate_hash_seed());

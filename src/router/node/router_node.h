@@ -6,6 +6,7 @@
 
 #include "common/clock/admitted_clock.h"
 #include "common/net/node_options.h"
+#include "common/protocol/manifest.pb.h"
 #include "common/upload/uploader.h"
 #include "router/capture/packet_source.h"
 #include "router/sampling/large_flow_share.h"
@@ -32,6 +33,8 @@ struct Capture {
   // Optional. Called for each new revision. Throws Error.
   std::function<void(const Deployment&)> apply_deployment;
   std::shared_ptr<PortCounters> ports;  // Optional.
+  std::function<void(Epoch, pb::Manifest&)>
+      complete_manifest;  // Optional, as in RouterEnvironment.
 };
 
 // The clock outlives the result.

@@ -7,9 +7,9 @@
 #include "common/base/error.h"
 #include "common/formats/json_input.h"
 #include "common/formats/text.h"
-#include "feed/frr_reader.h"
+#include "common/igp/frr_reader.h"
 
-namespace flowstitch::feed {
+namespace flowstitch {
 namespace {
 
 using nlohmann::json;
@@ -230,4 +230,4 @@ class OspfReader : public FrrReader {
 
 std::unique_ptr<FrrReader> make_ospf_reader() { return std::make_unique<OspfReader>(); }
 
-}  // namespace flowstitch::feed
+}  // namespace flowstitch

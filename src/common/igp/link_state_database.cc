@@ -1,4 +1,4 @@
-#include "feed/link_state_database.h"
+#include "common/igp/link_state_database.h"
 
 #include <arpa/inet.h>
 
@@ -9,7 +9,7 @@
 #include "common/base/error.h"
 #include "common/formats/text.h"
 
-namespace flowstitch::feed {
+namespace flowstitch {
 namespace {
 
 // FRR originates an instance for each of the neighbor, interface and address changes of one link.
@@ -153,4 +153,4 @@ bool has_hidden_change(const AreaDatabase& earlier, const AreaDatabase& later) {
   });
 }
 
-}  // namespace flowstitch::feed
+}  // namespace flowstitch

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sys/socket.h>
 #include <sys/un.h>
 
 #include <stop_token>
@@ -7,7 +8,7 @@
 
 #include "common/base/file_descriptor.h"
 
-namespace flowstitch::feed {
+namespace flowstitch {
 
 // Runs commands on an FRR daemon through the Unix socket that vtysh uses.
 class VtyClient {
@@ -23,4 +24,4 @@ class VtyClient {
   FileDescriptor socket_;
 };
 
-}  // namespace flowstitch::feed
+}  // namespace flowstitch

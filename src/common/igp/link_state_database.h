@@ -12,7 +12,7 @@
 
 #include "common/topology/topology.h"
 
-namespace flowstitch::feed {
+namespace flowstitch {
 
 enum class Igp { kOspf, kIsis };
 
@@ -85,4 +85,4 @@ bool has_changed_content(const AreaDatabase& earlier, const AreaDatabase& later)
 // seems unchanged have several.
 bool has_hidden_change(const AreaDatabase& earlier, const AreaDatabase& later);
 
-}  // namespace flowstitch::feed
+}  // namespace flowstitch

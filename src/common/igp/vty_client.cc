@@ -1,4 +1,4 @@
-#include "feed/vty_client.h"
+#include "common/igp/vty_client.h"
 
 #include <poll.h>
 #include <sys/socket.h>
@@ -12,7 +12,7 @@
 #include "common/base/time.h"
 #include "common/formats/text.h"
 
-namespace flowstitch::feed {
+namespace flowstitch {
 namespace {
 
 constexpr int64_t kReplyTimeoutUs = 10 * kSecondUs;
@@ -64,4 +64,4 @@ std::string VtyClient::run_command(const std::string& command, const std::stop_t
   return reply;
 }
 
-}  // namespace flowstitch::feed
+}  // namespace flowstitch

@@ -2,9 +2,9 @@
 #include <gtest/gtest.h>
 
 #include "common/base/error.h"
-#include "feed/frr_reader.h"
+#include "common/igp/frr_reader.h"
 
-namespace flowstitch::feed {
+namespace flowstitch {
 namespace {
 
 // Prints LSPs of level 2 as FRR 8.4 does. System 1 is the daemon's own.
@@ -122,4 +122,4 @@ TEST(SystemIdTest, TakesAnIdOrANet) {
 }
 
 }  // namespace
-}  // namespace flowstitch::feed
+}  // namespace flowstitch

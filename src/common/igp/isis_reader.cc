@@ -6,9 +6,9 @@
 
 #include "common/base/error.h"
 #include "common/formats/text.h"
-#include "feed/frr_reader.h"
+#include "common/igp/frr_reader.h"
 
-namespace flowstitch::feed {
+namespace flowstitch {
 namespace {
 
 constexpr size_t kPrintedNameBytes = 14;  // FRR truncates hostnames, so they can be ambiguous.
@@ -151,30 +151,17 @@ class IsisReader : public FrrReader {
   // The level, the system id, and the pseudonode and fragment numbers.
   using FragmentKey = std::tuple<int, IgpId, uint32_t, uint32_t>;
 
-  // Lines are "LEVEL  SYSTEM_ID HOSTNAME", with "*" as the level of the daemon's own.
   void read_hostnames(const CommandRunner& run_command) {
-    constexpr size_t kIdColumn = 7;
-    constexpr size_t kNameColumn = 22;
-    const std::string reply = run_command("show isis hostname");
     systems_.clear();
-    for (std::string_view text = reply; !text.empty();) {
-      const std::string_view line = take_line(text);
-      if (line.size() <= kNameColumn || line[kIdColumn + 4] != '.' || line.starts_with("vrf")) {
-        continue;
-      }
-      systems_.emplace(trim_spaces(line.substr(kNameColumn, kPrintedNameBytes)),
-                       parse_router_id(Igp::kIsis, line.substr(kIdColumn, 14)));
-    }
+    for (const auto& [id, hostname] : read_isis_hostnames(run_command))
+      systems_.emplace(trim_spaces(std::string_view(hostname).substr(0, kPrintedNameBytes)), id);
   }
 
   std::set<IgpId> find_systems(std::string_view name) const {
     std::set<IgpId> systems;
     const auto [first, last] = systems_.equal_range(std::string(trim_spaces(name)));
     for (auto entry = first; entry != last; ++entry) systems.insert(entry->second);
-    if (name.size() == 14 && name[4] == '.' && name[9] == '.' &&
-        name.find_first_not_of("0123456789abcdef.") == std::string_view::npos) {
-      systems.insert(parse_router_id(Igp::kIsis, name));
-    }
+    if (is_system_id(name)) systems.insert(parse_router_id(Igp::kIsis, name));
     return systems;
   }
 
@@ -233,6 +220,29 @@ class IsisReader : public FrrReader {
 
 }  // namespace
 
+// Lines are "LEVEL  SYSTEM_ID HOSTNAME", with "*" as the level of the daemon's own.
+std::map<IgpId, std::string> read_isis_hostnames(const CommandRunner& run_command) {
+  constexpr size_t kIdColumn = 7;
+  constexpr size_t kNameColumn = 22;
+  const std::string reply = run_command("show isis hostname");
+  std::map<IgpId, std::string> hostnames;
+  for (std::string_view text = reply; !text.empty();) {
+    const std::string_view line = take_line(text);
+    if (line.size() <= kNameColumn || line[kIdColumn + 4] != '.' || line.starts_with("vrf")) {
+      continue;
+    }
+    hostnames[parse_router_id(Igp::kIsis, line.substr(kIdColumn, 14))] =
+        trim_spaces(line.substr(kNameColumn));
+  }
+  return hostnames;
+}
+
+bool is_system_id(std::string_view name) {
+  return name.size() == 14 && name[4] == '.' && name[9] == '.' &&
+         std::ranges::count(name, '.') == 2 &&
+         name.find_first_not_of("0123456789abcdef.") == std::string_view::npos;
+}
+
 std::unique_ptr<FrrReader> make_isis_reader() { return std::make_unique<IsisReader>(); }
 
-}  // namespace flowstitch::feed
+}  // namespace flowstitch

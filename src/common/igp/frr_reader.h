@@ -5,9 +5,9 @@
 #include <memory>
 #include <string>
 
-#include "feed/link_state_database.h"
+#include "common/igp/link_state_database.h"
 
-namespace flowstitch::feed {
+namespace flowstitch {
 
 // Returns the output of a command. Throws Error.
 using CommandRunner = std::function<std::string(const std::string& command)>;
@@ -26,5 +26,13 @@ class FrrReader {
 
 std::unique_ptr<FrrReader> make_ospf_reader();
 std::unique_ptr<FrrReader> make_isis_reader();
+inline std::unique_ptr<FrrReader> make_frr_reader(Igp igp) {
+  return igp == Igp::kOspf ? make_ospf_reader() : make_isis_reader();
+}
 
-}  // namespace flowstitch::feed
+// By system id. Throws Error.
+std::map<IgpId, std::string> read_isis_hostnames(const CommandRunner& run_command);
+// isisd prints a system id in place of a hostname that it does not know.
+bool is_system_id(std::string_view name);
+
+}  // namespace flowstitch
