@@ -140,7 +140,8 @@ void start_router(Cluster& cluster, Process& process) {
           [&](const router::StopRecord& record) { cluster.stop_records[host.id.index] = record; },
       .get_first_pending_epoch = [&] { return uploader.get_first_pending_epoch(); },
       .chain = &chain,
-      .handle_early_batch = std::bind_front(&Uploader::add_early_batch, &uploader)};
+      .handle_early_batch = std::bind_front(&Uploader::add_early_batch, &uploader),
+      .handle_edge_sample = std::bind_front(&Uploader::add_objects, &uploader)};
   const uint32_t budget =
       cluster.record_budget * (cluster.bug == InjectedBug::kOversizedTable ? 2 : 1);
   const int hop_count = cluster.get_router_count() + 1;

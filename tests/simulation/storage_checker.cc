@@ -136,8 +136,9 @@ void StorageChecker::check_read(const ObservedRead& read,
       const ObservedObject& observed = objects[object.id];
       if (observed.synced_replicas.count() < kQuorumSize)
         add_violation("uses the unsaved", object.id);
-      // Merge verifies a batch when it reads it.
-      if (object.id.kind != ObjectKind::kBatch && hash_content(object) != observed.content_hash) {
+      // Merge verifies a batch when it reads it, and a snapshot has only the id of an edge sample.
+      if (object.id.kind != ObjectKind::kBatch && object.id.kind != ObjectKind::kEdgeSample &&
+          hash_content(object) != observed.content_hash) {
         add_violation("uses the corrupt", object.id);
       }
     }

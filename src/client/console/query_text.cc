@@ -3,6 +3,7 @@
 #include <nlohmann/json.hpp>
 
 #include "client/console/coverage_text.h"
+#include "client/console/sample_text.h"
 #include "common/api/time_range.h"
 
 namespace flowstitch::client {
@@ -22,6 +23,7 @@ std::string format_query_notes(const std::string& summary_json, bool is_quiet) {
   std::string text;
   if (summary.contains("row_count")) text = "Matching rows: " + summary["row_count"].dump() + '\n';
   if (const std::string gaps = describe_route_gaps(summary); !gaps.empty()) text += gaps + '\n';
+  if (summary.contains("sample")) return text + format_sample_notes(summary["sample"], is_quiet);
   if (!is_quiet) return text + format_query_summary(summary_json);
   if (summary.at("coverage").at("reported_epoch_count") == 0) {
     text += "No epoch of this period has a coverage report, so the result may be incomplete.\n";

@@ -59,8 +59,9 @@ std::string fetch_summary_row(const ApiClient& client, ApiRequest request, std::
 }  // namespace
 
 void follow_query(const ApiClient& client, ApiRequest request, const FollowOptions& options) {
-  for (std::string name : {"group_by", "distinct", "total", "interval", "ingress", "top",
-                           "order_by", "order", "limit", "offset", "count", "misdated"}) {
+  for (std::string name :
+       {"group_by", "distinct", "total", "interval", "ingress", "top", "order_by", "order", "limit",
+        "offset", "count", "misdated", "sampled"}) {
     if (!request.parameters.contains(name)) continue;
     std::ranges::replace(name, '_', '-');
     throw InputError("--follow prints every matching flow, so it excludes --{}", name);

@@ -25,6 +25,16 @@ class StoreView final : public ObjectStore {
   }
   std::vector<StoredObject> read_quorum_objects(Epoch epoch,
                                                 const std::vector<ObjectKind>& kinds) override;
+  std::vector<StoredObject> read_matching_objects(Epoch epoch, ObjectKind kind,
+                                                  const ObjectIdFilter& is_selected) override {
+    // The releases that wrote misdated lists had no edge samples.
+    return kind == ObjectKind::kEdgeSample && dating_ == Dating::kCorrect
+               ? store_.read_matching_objects(epoch, kind, is_selected)
+               : ObjectStore::read_matching_objects(epoch, kind, is_selected);
+  }
+  std::optional<SharedBytes> read_local_object(const ObjectId& id) override {
+    return store_.read_local_object(id);
+  }
   std::shared_ptr<PinnedSnapshot> pin_epochs(Epoch first, Epoch last) override {
     return store_.pin_epochs(first, last);
   }

@@ -87,7 +87,8 @@ void apply_address_partition(const ApiRequest& request, Query& query) {
 
 // A search for addresses reads few rows in each pass anyway.
 bool AddressPartitioner::is_applicable(const Query& query) {
-  return std::ranges::any_of(query.grouping.keys, is_address_field, &KeyField::field) &&
+  return query.source.kind != RowKind::kSamples &&
+         std::ranges::any_of(query.grouping.keys, is_address_field, &KeyField::field) &&
          !list_required_addresses(query.source.filter);
 }
 

@@ -8,6 +8,14 @@
 #include "collector/query/resumed_rows.h"
 
 namespace flowstitch::collector {
+namespace {
+
+EpochRange get_read_epochs(const RowSource& source) {
+  const Epoch margin = source.kind == RowKind::kSamples ? kSampleScanMargin : 0;
+  return {source.range.first, source.range.last + margin};
+}
+
+}  // namespace
 
 ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_service,
                                QueryLimits limits, ApiRequest request, Query query,
@@ -26,7 +34,7 @@ ClusterScanner::ClusterScanner(const ApiContext& context, MergeService& merge_se
       query_(std::move(query)),
       remote_shards_(std::move(remote_shards)),
       admission_(wait_for_admission(*limits_.query_limiter, get_cancellation())),
-      snapshot_(context.pin_period(query_.source.range)) {
+      snapshot_(context.pin_period(get_read_epochs(query_.source))) {
   shard_request_.path += kShardPathSuffix;
   shard_request_.is_resumable = true;
   shard_request_.request_id.clear();

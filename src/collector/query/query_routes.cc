@@ -21,6 +21,7 @@
 #include "collector/query/result_writer.h"
 #include "collector/query/route_attachment.h"
 #include "collector/query/row_search.h"
+#include "collector/query/sample_statement.h"
 #include "collector/query/shard_response.h"
 #include "common/base/memory_limit.h"
 
@@ -40,6 +41,7 @@ struct ComputedResult {
   OrderedResult ordered;
   std::optional<IngressCounts> ingress_counts;
   std::optional<RouteStatement> routes;
+  std::optional<SampleStatement> sample;  // Replaces the coverage.
 };
 
 bool is_streamed(const Query& query) {
@@ -48,22 +50,31 @@ bool is_streamed(const Query& query) {
 
 ComputedResult compute_result(const ClusterScanner& scanner,
                               const std::optional<RouteStatement>& routes) {
-  if (is_streamed(scanner.get_query())) return {.routes = routes};
-  if (scanner.get_query().order)
-    return {.ordered = compute_ordered_result(scanner), .routes = routes};
-  return {.ingress_counts = count_ingress_flows(scanner), .routes = routes};
+  const Query& query = scanner.get_query();
+  ComputedResult result{.routes = routes};
+  if (query.source.kind == RowKind::kSamples) result.sample = make_sample_statement(scanner);
+  if (query.order) result.ordered = compute_ordered_result(scanner);
+  if (query.kind == ResultKind::kIngressShares)
+    result.ingress_counts = count_ingress_flows(scanner);
+  return result;
 }
 
 void write_result(const ClusterScanner& scanner, const ComputedResult& result,
                   ResultWriter& writer) {
   const Query& query = scanner.get_query();
+  // A group without samples may have traffic below the threshold of any router.
+  const auto write_group = [&](ResultRow group, size_t thread_index) {
+    if (result.sample && group.derived.flow_count == 0)
+      group.derived.spread.max_threshold = static_cast<double>(result.sample->max_threshold);
+    writer.write_result(group, thread_index);
+  };
   if (result.ingress_counts) {
     writer.write_text(format_ingress_shares(*result.ingress_counts, query.format,
                                             scanner.get_deployment().get_router_names()));
   } else if (query.order) {
-    for (const ResultRow& row : result.ordered.rows) writer.write_result(row, 0);
+    for (const ResultRow& row : result.ordered.rows) write_group(row, 0);
   } else if (query.has_groups()) {
-    Aggregator(scanner).stream_groups(std::bind_front(&ResultWriter::write_result, &writer));
+    Aggregator(scanner).stream_groups(write_group);
   } else {
     stream_rows(scanner, std::bind_front(&ResultWriter::write_rows, &writer));
   }
@@ -74,6 +85,8 @@ std::map<std::string, std::string> make_result_headers(const PeriodCoverage& cov
   std::map<std::string, std::string> headers = {
       {"Flowstitch-Min-Coverage", fmt::to_string(coverage.min_coverage)},
       {"Flowstitch-Expected-Coverage", fmt::to_string(coverage.expected_coverage)}};
+  if (result.sample)
+    headers = {{"Flowstitch-Observed-Share", fmt::to_string(result.sample->observed_share)}};
   const auto add_header = [&](const char* name, const auto& value) {
     if (value) headers[name] = fmt::to_string(*value);
   };
@@ -98,7 +111,8 @@ std::string format_result_summary(const PeriodCoverage& coverage, const Computed
   const std::string floods =
       coverage.floods.empty() ? ""
                               : R"(,"matching_floods":)" + describe_floods(coverage.floods).dump();
-  return fmt::format(R"({{"coverage":{}{}{}{}}})", coverage.json, floods, routes,
+  return fmt::format(R"({{"{}":{}{}{}{}}})", result.sample ? "sample" : "coverage",
+                     result.sample ? result.sample->json : coverage.json, floods, routes,
                      row_count ? fmt::format(R"(,"row_count":{})", *row_count) : "");
 }
 
@@ -112,10 +126,12 @@ struct QueryEndpoint {
   RowKind kind;
 
   // The coverage precedes the scan, and is overstated if an epoch is deleted between them.
-  void check_coverage_current(const PeriodCoverage& coverage, const Query& query) const {
+  void check_coverage_current(const PeriodCoverage& coverage, const ComputedResult& result,
+                              const ClusterScanner& scanner) const {
+    if (result.sample) check_samples_retained(scanner, *result.sample);
     if (!coverage.first_reported_epoch) return;
     check_epoch_retained(context, coverage_provider,
-                         {*coverage.first_reported_epoch, query.source.range.last});
+                         {*coverage.first_reported_epoch, scanner.get_query().source.range.last});
   }
 
   void write_body(const std::shared_ptr<const ClusterScanner>& scanner,
@@ -124,14 +140,16 @@ struct QueryEndpoint {
     const SnapshotScope scope(scanner->get_snapshot());
     IngressResolver resolver(context, coverage.confirmed_route_epochs);
     const ByteSink monitored_sink = limits.monitor_sink(sink, scanner->get_query().has_groups());
-    ResultWriter writer(scanner->get_query(),
-                        {.router_names = context.deployment.get_router_names(),
-                         .find_ingress_routers =
-                             std::bind_front(&IngressResolver::find_ingress_routers, &resolver)},
-                        scanner->get_thread_count(), monitored_sink);
+    ResultWriter writer(
+        scanner->get_query(),
+        {.router_names = context.deployment.get_router_names(),
+         .find_ingress_routers = std::bind_front(&IngressResolver::find_ingress_routers, &resolver),
+         .port_names =
+             result->sample ? result->sample->port_names : std::map<uint64_t, std::string>()},
+        scanner->get_thread_count(), monitored_sink);
     writer.write_start(format_result_summary(coverage, *result));
     write_result(*scanner, *result, writer);
-    if (is_streamed(scanner->get_query())) check_coverage_current(coverage, scanner->get_query());
+    if (is_streamed(scanner->get_query())) check_coverage_current(coverage, *result, *scanner);
     writer.write_end();
   }
 
@@ -169,10 +187,12 @@ struct QueryEndpoint {
         context, merge_service, limits, request, std::move(query), remote_shards);
     const SnapshotScope scope(scanner->get_snapshot());
     const RowSource& source = scanner->get_query().source;
-    PeriodCoverage coverage = coverage_provider.get_available_coverage(source.range);
+    PeriodCoverage coverage = source.kind == RowKind::kSamples
+                                  ? PeriodCoverage()
+                                  : coverage_provider.get_available_coverage(source.range);
     coverage.floods = select_matching_floods(std::move(coverage.floods), source.filter);
     const auto result = std::make_shared<const ComputedResult>(compute_result(*scanner, routes));
-    if (!is_streamed(scanner->get_query())) check_coverage_current(coverage, scanner->get_query());
+    if (!is_streamed(scanner->get_query())) check_coverage_current(coverage, *result, *scanner);
     return {
         .content_type = kContentTypes[static_cast<size_t>(scanner->get_query().format)],
         .write_body = std::bind_front(&QueryEndpoint::write_body, *this, scanner, coverage, result),

@@ -7,6 +7,7 @@
 #include "collector/query/result_writer.h"
 #include "collector/query/route_attachment.h"
 #include "collector/query/row_search.h"
+#include "collector/query/sample_statement.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -83,6 +84,7 @@ std::vector<ApiParameter> get_shard_parameters() {
           {"distinct_format", "Version of the frames for distinct values", "integer"},
           {"bounds", "Return the bounds of the buckets, and the groups if they are few", "boolean"},
           get_route_revision_parameter(),
+          {kSampleDirectoryParameter, "Return which edge samples exist instead", "boolean"},
           {kPartitionParameter, "Return only the groups of one range of addresses"},
           {kSavedBucketsParameter, "Use the buckets of the saved bounds", "boolean"},
           {kBucketSetSizeParameter, "Size of the bucket set at the end of the body", "integer"}};
@@ -91,6 +93,10 @@ std::vector<ApiParameter> get_shard_parameters() {
 std::function<void(const ByteSink&)> make_shard_body_writer(
     const ApiRequest& request, const std::shared_ptr<const ClusterScanner>& scanner) {
   const Query& query = scanner->get_query();
+  if (query.source.kind == RowKind::kSamples && request.get_flag(kSampleDirectoryParameter))
+    return [body = encode_sample_directory(*scanner)](const ByteSink& sink) {
+      if (!body.empty()) sink(body);
+    };
   if (query.has_groups()) {
     return [scanner, group_request = parse_group_request(request, query)](const ByteSink& sink) {
       write_shard_groups(*scanner, group_request, sink);

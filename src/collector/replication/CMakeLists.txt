@@ -1,1 +1,1 @@
-add_module(MODULES collector/runs common/batch TEST_MODULES common/clock common/upload)
+add_module(MODULES collector/runs common/batch common/edge_sample TEST_MODULES common/clock common/upload)

@@ -43,7 +43,7 @@ EpochIndex decode_summary(const pb::IndexSummary& summary) {
   return index;
 }
 
-IndexEntries decode_entries(const pb::IndexEntries& columns) {
+IndexEntries decode_entries(const pb::IndexEntries& columns, const ObjectIdFilter& is_selected) {
   const std::vector<ObjectId> ids = decode_object_ids(columns.ids());
   for (const int size : {columns.segments_size(), columns.offsets_size(), columns.sizes_size(),
                          columns.checksums_size()}) {
@@ -51,6 +51,7 @@ IndexEntries decode_entries(const pb::IndexEntries& columns) {
   }
   IndexEntries entries;
   for (int row = 0; row < std::ssize(ids); ++row) {
+    if (is_selected && !is_selected(ids[row])) continue;
     const RecordPosition position{columns.segments(row), columns.offsets(row)};
     entries.emplace_hint(entries.end(), ids[row],
                          IndexEntry{position, columns.checksums(row), columns.sizes(row)});
@@ -64,7 +65,8 @@ std::string get_epoch_directory(Epoch epoch) { return fmt::format("epochs/{}", e
 
 std::string get_index_path(Epoch epoch) { return get_epoch_directory(epoch) + "/index"; }
 
-std::optional<EpochIndex> read_index_file(Disk& disk, Epoch epoch, IndexParts parts) {
+std::optional<EpochIndex> read_index_file(Disk& disk, Epoch epoch, IndexParts parts,
+                                          const ObjectIdFilter& is_selected) {
   try {
     if (disk.get_used_bytes(get_index_path(epoch)) == 0) return std::nullopt;
     const SharedBytes file = disk.map_file(get_index_path(epoch));
@@ -72,7 +74,8 @@ std::optional<EpochIndex> read_index_file(Disk& disk, Epoch epoch, IndexParts pa
     check_index(records.size() == 2);
     EpochIndex index = decode_summary(parse_record<pb::IndexSummary>(file.view(), records[0]));
     if (parts == IndexParts::kAll) {
-      index.entries = decode_entries(parse_record<pb::IndexEntries>(file.view(), records[1]));
+      index.entries =
+          decode_entries(parse_record<pb::IndexEntries>(file.view(), records[1]), is_selected);
     }
     return index;
   } catch (const Error&) {

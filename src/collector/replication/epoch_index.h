@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 
+#include "common/protocol/object_store.h"
 #include "common/storage/object_file.h"
 
 namespace flowstitch::collector {
@@ -53,8 +54,10 @@ enum class IndexParts { kWithoutEntries, kAll };
 std::string get_epoch_directory(Epoch epoch);
 std::string get_index_path(Epoch epoch);
 
-// Empty if the file is missing, unreadable, damaged or of another format version.
-std::optional<EpochIndex> read_index_file(Disk& disk, Epoch epoch, IndexParts parts);
+// Empty if the file is missing, unreadable, damaged or of another format version. With
+// `is_selected`, the result has only the entries that pass it.
+std::optional<EpochIndex> read_index_file(Disk& disk, Epoch epoch, IndexParts parts,
+                                          const ObjectIdFilter& is_selected = {});
 
 // Replaces the file without a sync. All that `index` describes must be durable. Throws Error.
 void write_index_file(Disk& disk, Epoch epoch, const EpochIndex& index);

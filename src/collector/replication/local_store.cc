@@ -184,7 +184,8 @@ std::optional<ObjectRecord> LocalStore::read_verified_object(const ObjectId& id)
 
 std::vector<StoredObject> LocalStore::read_objects(const EpochSelection& selection,
                                                    std::span<const ObjectKind> kinds,
-                                                   bool verifies_cached) {
+                                                   bool verifies_cached,
+                                                   const ObjectIdFilter& is_selected) {
   load_index(selection.epoch);
   std::vector<ObjectRecord> records = visit_epoch(
       selection.epoch, [&](StoredEpoch& stored) { return stored.map_objects(selection, kinds); });
@@ -192,8 +193,11 @@ std::vector<StoredObject> LocalStore::read_objects(const EpochSelection& selecti
   std::vector<StoredObject> objects;
   for (ObjectRecord& record : records) {
     const ObjectId& id = record.info.id;
+    if (is_selected && !is_selected(id)) continue;
     if (id.kind == ObjectKind::kBatch) {
       objects.push_back({id, record.content});
+    } else if (id.kind == ObjectKind::kEdgeSample && kinds.empty()) {
+      objects.push_back({id});
     } else if (const SharedBytes* content = find_cached_content(cached, id);
                content != nullptr && !verifies_cached) {
       objects.push_back({id, *content});

@@ -75,7 +75,8 @@ class LocalStore {
   // `verifies_cached`, it reads no object that the epoch's last snapshot has copied.
   std::vector<StoredObject> read_objects(const EpochSelection& selection,
                                          std::span<const ObjectKind> kinds,
-                                         bool verifies_cached = true);
+                                         bool verifies_cached = true,
+                                         const ObjectIdFilter& is_selected = {});
 
   // Rises whenever a durable object is found missing, corrupt or unreadable.
   uint64_t get_loss_count() const { return loss_count_; }

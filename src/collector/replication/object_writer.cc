@@ -5,6 +5,7 @@
 #include "common/base/log.h"
 #include "common/base/parallel.h"
 #include "common/batch/batch_reader.h"
+#include "common/edge_sample/edge_sample.h"
 #include "common/protocol/manifest.pb.h"
 #include "common/protocol/message.h"
 #include "common/protocol/object_ids.h"
@@ -29,6 +30,7 @@ bool is_urgent_kind(ObjectKind kind) {
 bool is_well_formed(const ObjectId& id, std::string_view content) {
   try {
     if (id.kind == ObjectKind::kManifest) parse_proto<pb::Manifest>(content);
+    if (id.kind == ObjectKind::kEdgeSample) check_edge_sample(id, content);
     if (id.kind != ObjectKind::kBatch) return true;
     const BatchReader reader(content);
     reader.load_all_sections();

@@ -16,7 +16,8 @@ namespace {
 constexpr uint32_t kAssumedBatchBytes = uint32_t{512} << 10;
 
 bool is_router_object(const ObjectId& id) {
-  return id.kind == ObjectKind::kBatch || id.kind == ObjectKind::kManifest;
+  return id.kind == ObjectKind::kBatch || id.kind == ObjectKind::kManifest ||
+         id.kind == ObjectKind::kEdgeSample;
 }
 
 bool is_authorized(NodeId writer, const ObjectId& id) {

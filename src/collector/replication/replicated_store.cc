@@ -4,6 +4,7 @@
 #include <functional>
 #include <optional>
 
+#include "collector/replication/matching_objects.h"
 #include "collector/replication/pinned_snapshot.h"
 
 namespace flowstitch::collector {
@@ -56,6 +57,18 @@ std::vector<StoredObject> ReplicatedStore::read_quorum_objects(
   return read_with_repair(epoch, epoch, [&](const QuorumResult& result) {
     return read_selected_objects(store_, result, kinds);
   });
+}
+
+std::vector<StoredObject> ReplicatedStore::read_matching_objects(
+    Epoch epoch, ObjectKind kind, const ObjectIdFilter& is_selected) {
+  return read_with_repair(epoch, epoch, [&](const QuorumResult& result) {
+    return select_matching_objects(store_, result, kind, is_selected);
+  });
+}
+
+std::optional<SharedBytes> ReplicatedStore::read_local_object(const ObjectId& id) {
+  const std::optional<ObjectRecord> record = store_.read_verified_object(id);
+  return record ? std::optional(record->content) : std::nullopt;
 }
 
 std::shared_ptr<PinnedSnapshot> ReplicatedStore::pin_epochs(Epoch first, Epoch last) {

@@ -32,6 +32,9 @@ class ReplicatedStore final : public ObjectStore {
   std::vector<EpochDigest> read_quorum_digests(Epoch first, Epoch last) override;
   std::vector<StoredObject> read_quorum_objects(Epoch epoch,
                                                 const std::vector<ObjectKind>& kinds) override;
+  std::vector<StoredObject> read_matching_objects(Epoch epoch, ObjectKind kind,
+                                                  const ObjectIdFilter& is_selected) override;
+  std::optional<SharedBytes> read_local_object(const ObjectId& id) override;
   std::shared_ptr<PinnedSnapshot> pin_epochs(Epoch first, Epoch last) override;
   void write_quorum(const StoredObject& object) override;
   void report_corruption(const ObjectId& id) override;

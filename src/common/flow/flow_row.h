@@ -40,7 +40,7 @@ struct FlowRow {
   bool operator==(const FlowRow&) const = default;
 };
 
-enum class RowKind { kFlows, kRecords };
+enum class RowKind { kFlows, kRecords, kSamples };
 
 // Receives rows of one epoch, in no particular order. They are valid only during the call.
 using FlowRowHandler = std::function<void(std::span<const FlowRow> rows)>;

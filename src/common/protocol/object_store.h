@@ -2,7 +2,9 @@
 
 #include <algorithm>
 #include <cstdint>
+#include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <vector>
@@ -16,6 +18,8 @@ namespace flowstitch {
 // The largest content that one message between replicas holds.
 inline constexpr size_t kMaxObjectBytes = (size_t{64} << 20) - 4096;
 
+using ObjectIdFilter = std::function<bool(const ObjectId& id)>;
+
 struct EpochDigest {
   Epoch epoch = 0;
   uint64_t digest = 0;  // A function of the set of object ids; equal on replicas with equal sets.
@@ -26,8 +30,8 @@ struct EpochSnapshot {
   Epoch epoch = 0;
   uint64_t digest = 0;
   // Sorted by id. A batch is an 8-byte aligned file mapping, whose sections BatchReader verifies.
-  // It is empty if a run has replaced the batch; see ObjectStore::load_batches. Any other content
-  // is a verified copy in memory.
+  // It is empty if a run has replaced the batch; see ObjectStore::load_batches. An edge sample
+  // is empty too; see read_matching_objects. Any other content is a verified copy in memory.
   std::vector<StoredObject> objects;
 
   size_t count_copied_bytes() const {
@@ -57,6 +61,13 @@ class ObjectStore {
   // This replica's durable objects, which may be incomplete or not yet saved on a quorum. For
   // work ahead of a request; never the basis of an answer.
   virtual EpochSnapshotPointer read_local(Epoch epoch) = 0;
+
+  // The verified content of one of those objects. Empty if this replica lacks it.
+  virtual std::optional<SharedBytes> read_local_object(const ObjectId& id) {
+    const EpochSnapshotPointer snapshot = read_local(id.epoch);
+    const auto object = std::ranges::find(snapshot->objects, id, &StoredObject::id);
+    return object == snapshot->objects.end() ? std::nullopt : std::optional(object->content);
+  }
 
   // The non-empty epochs in [first, last], ascending. Each holds every object that was saved
   // before the call and only objects that two replicas hold. Throws UnavailableError.
@@ -89,6 +100,14 @@ class ObjectStore {
         if (std::ranges::count(kinds, object.id.kind) > 0) objects.push_back(object);
       }
     }
+    return objects;
+  }
+
+  // Those of `kind` among them that pass `is_selected`. A replica reads no others.
+  virtual std::vector<StoredObject> read_matching_objects(Epoch epoch, ObjectKind kind,
+                                                          const ObjectIdFilter& is_selected) {
+    std::vector<StoredObject> objects = read_quorum_objects(epoch, {kind});
+    std::erase_if(objects, [&](const StoredObject& object) { return !is_selected(object.id); });
     return objects;
   }
 

@@ -9,7 +9,9 @@ namespace {
 using enum Field;
 
 constexpr unsigned kRow = kFlowField | kRecordField;
-constexpr unsigned kKey = kRow | kGroupKeyField;
+constexpr unsigned kContextKey = kRow | kGroupKeyField;
+constexpr unsigned kKey = kContextKey | kSampleKeyField;
+constexpr unsigned kEndKey = kGroupKeyField | kSampleKeyField;
 
 // `Selector` returns a reference to one member of a FlowRow or of DerivedValues.
 template <typename Selector>
@@ -31,6 +33,13 @@ constexpr FieldAccess make_access(Selector /*select_member*/) {
 constexpr FieldAccess kNoAccess{[](const FlowRow&, const DerivedValues&) { return uint64_t{0}; },
                                 [](uint64_t, ResultRow&) {}, 0};
 
+template <auto kComputeInterval, uint64_t Counters::*kSum, uint64_t EstimateInterval::*kLimit>
+constexpr FieldAccess kLimitAccess{[](const FlowRow& row, const DerivedValues& derived) {
+                                     return kComputeInterval(row.counters.*kSum, derived.spread).*
+                                            kLimit;
+                                   },
+                                   kNoAccess.set_value, 0};
+
 }  // namespace
 
 constexpr std::array<FieldDefinition, kFieldCount> kFields = {{
@@ -41,10 +50,10 @@ constexpr std::array<FieldDefinition, kFieldCount> kFields = {{
     {kDstPort, "dst_port", FieldType::kNumber, kKey, 0, ACCESS(row.key.dst_port)},
     {kProtocol, "protocol", FieldType::kNumber, kKey, 0, ACCESS(row.key.protocol)},
     {kTcpFlags, "tcp_flags", FieldType::kNumber, kKey, 0, ACCESS(row.tcp_flags)},
-    {kPrevious, "previous", FieldType::kRouter, kKey, 0, ACCESS(row.context.previous)},
-    {kRouter, "router", FieldType::kRouter, kKey, 0, ACCESS(row.context.router)},
-    {kNext, "next", FieldType::kRouter, kKey, 0, ACCESS(row.context.next)},
-    {kVersion, "version", FieldType::kNumber, kKey, 0, ACCESS(row.version)},
+    {kPrevious, "previous", FieldType::kRouter, kContextKey, 0, ACCESS(row.context.previous)},
+    {kRouter, "router", FieldType::kRouter, kContextKey, 0, ACCESS(row.context.router)},
+    {kNext, "next", FieldType::kRouter, kContextKey, 0, ACCESS(row.context.next)},
+    {kVersion, "version", FieldType::kNumber, kContextKey, 0, ACCESS(row.version)},
     {kPackets, "packets", FieldType::kNumber, kRow, 10, ACCESS(row.counters.packets)},
     {kBytes, "bytes", FieldType::kNumber, kRow, 14, ACCESS(row.counters.bytes)},
     {kFirstUs, "first_us", FieldType::kTime, kRow, 0, ACCESS(row.counters.first_us)},
@@ -74,6 +83,23 @@ constexpr std::array<FieldDefinition, kFieldCount> kFields = {{
      ACCESS(derived.source_route.communities)},
     {kDstCommunities, "dst_communities", FieldType::kRouteText, kKey, 24,
      ACCESS(derived.destination_route.communities)},
+    {kIngressRouter, "ingress_router", FieldType::kRouter, kEndKey, 0,
+     ACCESS(derived.ends.ingress_router)},
+    {kIngressPort, "ingress_port", FieldType::kPort, kEndKey, 0, ACCESS(derived.ends.ingress_port)},
+    {kEgressRouter, "egress_router", FieldType::kRouter, kEndKey, 0,
+     ACCESS(derived.ends.egress_router)},
+    {kEgressPort, "egress_port", FieldType::kPort, kEndKey, 0, ACCESS(derived.ends.egress_port)},
+    {kPacketLength, "length", FieldType::kNumber, 0, 0, kNoAccess},
+    {kSampleThreshold, "threshold", FieldType::kNumber, 0, 0, kNoAccess},
+    {kSamples, "samples", FieldType::kNumber, 0, 10, ACCESS(derived.flow_count)},
+    {kPacketsLow, "packets_low", FieldType::kNumber, 0, 10,
+     kLimitAccess<compute_packet_interval, &Counters::packets, &EstimateInterval::low>},
+    {kPacketsHigh, "packets_high", FieldType::kNumber, 0, 10,
+     kLimitAccess<compute_packet_interval, &Counters::packets, &EstimateInterval::high>},
+    {kBytesLow, "bytes_low", FieldType::kNumber, 0, 14,
+     kLimitAccess<compute_byte_interval, &Counters::bytes, &EstimateInterval::low>},
+    {kBytesHigh, "bytes_high", FieldType::kNumber, 0, 14,
+     kLimitAccess<compute_byte_interval, &Counters::bytes, &EstimateInterval::high>},
     {kFlows, "flows", FieldType::kNumber, 0, 10, ACCESS(derived.flow_count)},
     {kDistinct, "distinct", FieldType::kNumber, 0, 10, ACCESS(derived.distinct_count)},
     {kStartUs, "start_us", FieldType::kTime, 0, 0, ACCESS(derived.start_us)},

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "common/flow/flow_row.h"
+#include "common/rows/estimate.h"
 
 namespace flowstitch {
 
@@ -43,6 +44,19 @@ enum class Field {
   kDstAsPath,
   kSrcCommunities,
   kDstCommunities,
+  // The edge sample only.
+  kIngressRouter,
+  kIngressPort,
+  kEgressRouter,
+  kEgressPort,
+  kPacketLength,
+  kSampleThreshold,
+  // Its groups only.
+  kSamples,
+  kPacketsLow,
+  kPacketsHigh,
+  kBytesLow,
+  kBytesHigh,
   // Groups only.
   kFlows,
   kDistinct,
@@ -56,8 +70,8 @@ enum class Field {
   kBytesPerPacket,
 };
 
-// The value of a kRouteText is a hash of its text.
-enum class FieldType { kNumber, kAsNumber, kRouteText, kAddress, kRouter, kTime, kText };
+// The value of a kRouteText or a kPort is a hash of its text.
+enum class FieldType { kNumber, kAsNumber, kRouteText, kAddress, kRouter, kPort, kTime, kText };
 
 // Of an AS path or a set of communities.
 inline constexpr size_t kMaxRouteTextBytes = 8000;
@@ -93,15 +107,28 @@ struct RouteValues {
 inline constexpr unsigned kFlowField = 1;
 inline constexpr unsigned kRecordField = 2;
 inline constexpr unsigned kGroupKeyField = 4;
+inline constexpr unsigned kSampleKeyField = 8;  // A group key that the edge sample has.
+
+// Where sampled packets entered and left the network.
+struct EndValues {
+  uint64_t ingress_port = 0;
+  uint64_t egress_port = 0;
+  RouterId ingress_router = kNoRouter;
+  RouterId egress_router = kNoRouter;
+
+  auto operator<=>(const EndValues&) const = default;
+};
 
 // The fields of a result that a FlowRow lacks.
 struct DerivedValues {
-  uint64_t flow_count = 0;
+  uint64_t flow_count = 0;  // Or that of the sampled packets.
   uint64_t distinct_count = 0;
   int64_t start_us = 0;
   int64_t duration_us = 0;
   RouteValues source_route;
   RouteValues destination_route;
+  EndValues ends;
+  EstimateSpread spread;
 };
 
 // A flow, a record or a group.

@@ -6,9 +6,11 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 #include "common/api/json_text.h"
 #include "common/api/time_range.h"
+#include "common/base/error.h"
 #include "common/flow/address.h"
 #include "common/flow/translation.h"
 #include "common/formats/csv_field.h"
@@ -51,6 +53,11 @@ RowFormatter::RowFormatter(RowFormatOptions options) : options_(std::move(option
   translation_text_ = escape_text("(translated)");
   // Three router fields and a list of all routers, each with room for separators and escapes.
   for (const std::string& text : router_texts_) max_row_size_ += 4 * (text.size() + 1);
+  for (const auto& [port, name] : std::exchange(options_.port_names, {})) {
+    max_port_text_size_ =
+        std::max(max_port_text_size_, (port_texts_[port] = escape_text(name)).size());
+  }
+  max_row_size_ += 2 * max_port_text_size_;
   max_row_size_ += (options_.fields.size() + 1) * kMaxCellSize;
   for (const Field field : options_.fields) add_column(field);
   if (!header_.empty()) header_.erase(header_.find_last_not_of(' ') + 1).push_back('\n');
@@ -88,6 +95,7 @@ size_t RowFormatter::get_table_width(Field field) const {
     const bool has_length = get_prefix_lengths(field).ipv4 < kIpv4BitCount;
     return std::string_view(has_length ? "255.255.255.254/31" : "255.255.255.255").size();
   }
+  if (get_definition(field).type == FieldType::kPort) return max_port_text_size_;
   if (is_time_field(field)) return format_time(0).size();
   return get_definition(field).table_width;
 }
@@ -95,6 +103,14 @@ size_t RowFormatter::get_table_width(Field field) const {
 const std::string& RowFormatter::get_router_text(uint64_t router) const {
   if (router < router_texts_.size()) return router_texts_[router];
   return router == kDiscardHop ? discard_text_ : no_router_text_;
+}
+
+// A sample that arrived during the query may have a port that the names lack.
+const std::string& RowFormatter::get_port_text(uint64_t port) const {
+  const auto text = port_texts_.find(port);
+  if (text != port_texts_.end()) return text->second;
+  if (port == 0) return no_router_text_;
+  throw UnavailableError("a sample with a new port has arrived during the query; retry");
 }
 
 std::string RowFormatter::format_router_list(const std::vector<RouterId>& routers) const {
@@ -165,7 +181,12 @@ inline char* RowFormatter::write_field(Field field, const FlowRow& row, uint64_t
                         output);
     case Field::kRouter:
     case Field::kNext:
+    case Field::kIngressRouter:
+    case Field::kEgressRouter:
       return write_text(get_router_text(value), output);
+    case Field::kIngressPort:
+    case Field::kEgressPort:
+      return write_text(get_port_text(value), output);
     case Field::kIngressRouters:
       return write_text(get_ingress_text(row), output);
     case Field::kStatus:

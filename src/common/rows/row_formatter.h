@@ -27,6 +27,7 @@ struct RowFormatOptions {
   PrefixLengths destination_lengths;
   // Set only if the route fields come from the cluster's tables. `buffer` may hold the result.
   std::function<std::string_view(Field field, uint64_t value, std::string& buffer)> find_route_text;
+  std::map<uint64_t, std::string> port_names;  // By the value of a port field.
 };
 
 // Writes rows in one of the text formats. Not thread-safe.
@@ -60,6 +61,7 @@ class RowFormatter {
   std::string escape_text(const std::string& text) const;
   size_t get_table_width(Field field) const;
   const std::string& get_router_text(uint64_t router) const;
+  const std::string& get_port_text(uint64_t port) const;
   std::string format_router_list(const std::vector<RouterId>& routers) const;
   const std::string& get_ingress_text(const FlowRow& row);
   // Each returns the end of the text that it wrote at `output`.
@@ -76,6 +78,8 @@ class RowFormatter {
   std::string no_router_text_;
   std::string discard_text_;
   std::string translation_text_;
+  std::unordered_map<uint64_t, std::string> port_texts_;
+  size_t max_port_text_size_ = 0;
   std::vector<OutputColumn> columns_;
   std::string header_;
   std::string route_text_buffer_;

@@ -177,6 +177,7 @@ size_t Uploader::get_pending_count() const {
 Epoch Uploader::get_first_pending_epoch() const {
   if (spool_.has_unread_objects()) return 0;
   const auto first = std::ranges::find_if(uploads_, [this](const auto& entry) {
+    if (entry.first.kind == ObjectKind::kEdgeSample) return false;
     return !entry.second.has_result || groups_.at(entry.second.group_id).has_failure;
   });
   return first == uploads_.end() ? UINT64_MAX : first->first.epoch;
@@ -568,6 +569,11 @@ void Uploader::send_content(int64_t now_us, uint16_t collector_index, Upload& up
 
 void Uploader::send_upload(uint16_t collector_index, const ObjectInfo& info,
                            std::optional<SharedBytes> content) {
+  // Release 0.6.0 refuses the kind. The probes resume the upload once the collector is upgraded.
+  if (info.id.kind == ObjectKind::kEdgeSample &&
+      transport_.get_peer_release({Role::kCollector, collector_index}) < Release::kVersion7) {
+    return;
+  }
   pb::Upload upload;
   upload.set_id(encode_object_id(info.id));
   upload.set_checksum(info.checksum);

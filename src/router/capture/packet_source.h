@@ -33,9 +33,10 @@ struct Packet {
   RouterId next = kNoRouter;  // kDiscardHop if the router discarded or consumed the packet.
   PortIndex input_port = kNoPort;
   PortIndex output_port = kNoPort;
-  uint32_t uncaptured_size : 31 = 0;  // The bytes of the frame after the first `size`.
+  uint32_t uncaptured_size : 30 = 0;  // The bytes of the frame after the first `size`.
   // It comes from outside, but has been in the network before, as behind a scrubber.
   bool is_reentering : 1 = false;
+  bool is_diverted : 1 = false;  // Its next hop is kNoRouter, but a router will see it again.
 };
 
 // Packets with timestamps in [begin_us, end_us) were, or may have been, lost before the sampler.

@@ -129,7 +129,8 @@ bool CompactReader::add_context(const CaptureRing::Cursor& cursor, int64_t earli
                       .next = output.neighbor,
                       .input_port = input.port,
                       .output_port = output.port,
-                      .is_reentering = input.is_scrubber};
+                      .is_reentering = input.is_scrubber,
+                      .is_diverted = output.is_scrubber};
   context.interfaces = interfaces;
   memcpy(context.fields.data(),
          reinterpret_cast<const uint8_t*>(&packet) + offsetof(Packet, previous),

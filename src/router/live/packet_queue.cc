@@ -57,7 +57,8 @@ size_t PacketQueue::read_packets(std::span<Packet> packets) {
                                .next = output.neighbor,
                                .input_port = packet.input.port,
                                .output_port = output.port,
-                               .is_reentering = packet.input.is_scrubber || packet.is_reentering};
+                               .is_reentering = packet.input.is_scrubber || packet.is_reentering,
+                               .is_diverted = output.is_scrubber};
     if (--count == 0) {
       ++run_index_;
       continue;

@@ -170,7 +170,8 @@ void RecordResolver::queue_forwarded(const CapturedPacket& received, const Captu
   if (is_router(output.neighbor)) {
     if (has_new_key && !is_outer) translated_prefixes_.add_translation(before.key, after.key);
     output.neighbor =
-        kNoRouter;  // No later router sees the packet as it is, so its path ends here.
+        kNoRouter;              // No later router sees the packet as it is, so its path ends here.
+    output.is_scrubber = true;  // But it has not left the network.
   }
   queue_packet(recorded, output);
   // With the offload rx-gro-list, the kernel lowers the TTL of only the first segment.

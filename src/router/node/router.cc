@@ -21,8 +21,10 @@ NumberedHashKey get_newest_key(const std::map<uint32_t, HashKey>& hash_keys) {
   return {hash_keys.rbegin()->first, hash_keys.rbegin()->second};
 }
 
-RecorderOptions make_recorder_options(const RouterOptions& options, const PacketSource& source) {
+RecorderOptions make_recorder_options(const RouterOptions& options, const PacketSource& source,
+                                      EdgeSampler* edge_sampler) {
   SamplerOptions sampler = options.sampler;
+  sampler.edge_sampler = edge_sampler;
   sampler.measurement.timing = options.timing;
   sampler.measurement.port_names = source.get_port_names();
   return {sampler, options.timing, options.incarnation, options.recovery_directory,
@@ -59,8 +61,10 @@ Router::Router(const RouterOptions& options, RouterEnvironment environment, int6
       exporter_({options.sampler.router, options.timing, options.shard_seed, options.shards},
                 options.uses_encoder_thread, std::bind_front(&Router::finish_manifest, this),
                 std::bind_front(&Router::upload_epoch, this)),
-      recorder_(make_recorder_options(options, environment_.source), environment_.source, exporter_,
-                std::bind_front(&Router::finish_epoch, this)),
+      sample_exporter_(options.timing, options.sampler.router, options.incarnation, now_us,
+                       environment_.handle_edge_sample),
+      recorder_(make_recorder_options(options, environment_.source, sample_exporter_.get_sampler()),
+                environment_.source, exporter_, std::bind_front(&Router::finish_epoch, this)),
       now_us_(now_us),
       clock_error_us_(options.timing.clock_error_us),
       next_report_us_(now_us) {
@@ -190,6 +194,7 @@ void Router::handle_tick(int64_t now_us) {
   peak_queue_share_ = std::max(peak_queue_share_, environment_.source.take_peak_queue_share());
   // With a clock beyond its bound, an epoch is uploaded only once it has ended in true time, so
   // that a process that starts later with an empty data directory cannot record in it again.
+  sample_exporter_.upload_due_sample(now_us);
   exporter_.upload_ended_epochs(now_us + options_.timing.clock_error_us -
                                 std::min(clock_error_us_, options_.timing.epoch_us));
 
@@ -214,6 +219,7 @@ void Router::stop_recording(int64_t now_us) {
   options_.previous_stop.floods = list_floods(recorder_.get_sampler().get_table());
   recorder_.stop_recording();
   add_to_stop_record(options_.timing.get_epoch(recorder_.get_processed_us()), record_count);
+  sample_exporter_.upload_sample(now_us);
   exporter_.upload_all_epochs();
 }
 
@@ -288,6 +294,7 @@ void Router::finish_epoch(Epoch epoch, const Sampler& sampler, pb::Manifest& man
                           sampler.get_table(), manifest);
   manifest.set_first_pending_epoch(
       std::min({epoch, exporter_.get_first_epoch(), environment_.get_first_pending_epoch()}));
+  sample_exporter_.finish_epoch(now_us_, epoch, sampler.get_meter(), manifest, options_.shards);
   totals_.add_epoch(sampler);
   previous_peak_queue_share_ = std::exchange(peak_queue_share_, 0);
   if (sampler.get_retained_share() < 1) {

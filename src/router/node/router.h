@@ -10,6 +10,7 @@
 #include "router/node/manifest_chain.h"
 #include "router/node/recorder.h"
 #include "router/node/router_metrics.h"
+#include "router/node/sample_exporter.h"
 #include "router/node/stop_record.h"
 
 namespace flowstitch::router {
@@ -55,6 +56,8 @@ struct RouterEnvironment {
   std::function<void(int64_t now_us, UploadObject)> handle_early_batch;
   // Optional and thread-safe. Makes the owner call handle_tick without waiting for the next tick.
   std::function<void()> request_tick;
+  // Optional. Receives the edge sample of each epoch, for Uploader::add_objects.
+  SampleExporter::UploadHandler handle_edge_sample;
 };
 
 // The router's side of control.proto around a Recorder. Each tick also processes queued packets.
@@ -105,6 +108,7 @@ class Router final : public StateMachine {
   RouterEnvironment environment_;
   std::map<uint32_t, HashKey> hash_keys_;
   EpochExporter exporter_;
+  SampleExporter sample_exporter_;
   Recorder recorder_;
   EndpointExchange endpoints_{options_.sampler.router};
   RouterAssignment assignment_;

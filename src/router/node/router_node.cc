@@ -164,7 +164,8 @@ void run_router(const RouterNodeOptions& options, const CaptureFactory& open_cap
             runtime.post_task([&] {
               if (recording_router != nullptr) recording_router->handle_tick(runtime.get_time_us());
             });
-          }};
+          },
+      .handle_edge_sample = std::bind_front(&Uploader::add_objects, &*uploader)};
   RouterOptions router_options = get_router_options(options, deployment, self.index, start_us);
   router_options.previous_stop = stop_record_file.load_record();
   router_options.recovery_directory = recovery_directory.get_path();

@@ -26,6 +26,7 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
     : hasher_(hash_key),
       meter_(options.measurement, options.max_context_count),
       top_counter_(options.top_counter),
+      edge_sampler_(options.edge_sampler),
       router_(options.router),
       large_flow_share_(options.large_flow_share),
       contexts_(options.max_context_count),
@@ -45,6 +46,7 @@ Sampler::Sampler(const SamplerOptions& options, const HashKey& hash_key)
 RecordStore Sampler::start_epoch(int64_t start_us, RecordStore records) {
   epoch_start_us_ = earliest_us_ = start_us;
   next_hasher_.reset();
+  if (edge_sampler_ != nullptr) edge_sampler_->start_epoch(start_us);
   RecordStore previous_records = std::exchange(table_, FlowTable(std::move(records)));
   previous_record_count_ = previous_records.get_used_slot_count();
   standby_count_ = 0;
@@ -159,6 +161,9 @@ void Sampler::process_packets(std::span<const Packet> packets) {
     meter_.set_context_count(contexts_.get_context_count());
     meter_.add_packets({batch_.parsed.data(), batch_.size}, batch_.hashes.data(),
                        packet_contexts_.data());
+    if (edge_sampler_ != nullptr)
+      edge_sampler_->add_packets({batch_.parsed.data(), batch_.size}, batch_.hashes.data(),
+                                 batch_.first_frame);
     classify_packets();
     if (flood_detector_.has_prefixes()) count_flood_packets();
     remove_unowned_packets();

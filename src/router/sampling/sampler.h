@@ -4,6 +4,7 @@
 #include <span>
 #include <vector>
 
+#include "router/edge/edge_sampler.h"
 #include "router/floods/flood_detector.h"
 #include "router/measurement/traffic_meter.h"
 #include "router/sampling/claim_ledger.h"
@@ -24,8 +25,9 @@ struct SamplerOptions {
   uint32_t record_budget = 0;
   ContextIndex max_context_count = 1024;
   double large_flow_share = kDefaultLargeFlowShare;  // At most 0.5.
-  MeasurementOptions measurement;     // Its timing also decides where records are split.
-  TopCounter* top_counter = nullptr;  // Optional. Must outlive the sampler.
+  MeasurementOptions measurement;       // Its timing also decides where records are split.
+  TopCounter* top_counter = nullptr;    // Optional. Must outlive the sampler.
+  EdgeSampler* edge_sampler = nullptr;  // Likewise.
 };
 
 // An empty table for a Sampler. `path` is as for TableMemory.
@@ -221,6 +223,7 @@ class Sampler {
   PacketBatch batch_;
   TrafficMeter meter_;
   TopCounter* top_counter_;
+  EdgeSampler* edge_sampler_;
   RouterId router_;
   double large_flow_share_;
   PacketList new_flows_;  // The packets that change `epoch_flows_`.

@@ -125,6 +125,7 @@ int64_t Forwarding::trace_packet(RouteSelector selector, int64_t time_us,
       next = state.select_next_hop({router, destination, selector.ecmp_hash});
     }
     hop.context.next = next;
+    hop.is_diverted = next == kNoRouter && reenters;
     hops.push_back(hop);
     hop.is_reentering = next == kNoRouter;
 

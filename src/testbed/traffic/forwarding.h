@@ -14,6 +14,7 @@ struct PacketHop {
   uint8_t ttl = 0;             // On arrival.
   uint32_t delay_us = 0;       // Since the packet entered the network.
   bool is_reentering = false;  // It returns from a scrubber.
+  bool is_diverted = false;    // It leaves for one.
 };
 
 // A pure function of the scenario, so the replay and the oracle derive the same paths. Thread-safe.

@@ -217,7 +217,8 @@ class Replay::Generator {
                              packet.link_type,
                              packet.input_port,
                              packet.output_port,
-                             hop.is_reentering};
+                             hop.is_reentering,
+                             hop.is_diverted};
     uint8_t* data = entry.get_arrival_us() < destination.pause_end_us
                         ? nullptr
                         : destination.writer->try_write_packet(entry, packet.data);

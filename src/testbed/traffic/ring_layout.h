@@ -23,8 +23,9 @@ struct RingEntry {
   uint16_t size = 0;
   uint16_t link_type = 0;
   uint16_t input_port = 1;  // Each applies only if its hop is kNoRouter.
-  uint16_t output_port : 15 = 1;
+  uint16_t output_port : 14 = 1;
   bool is_reentering : 1 = false;
+  bool is_diverted : 1 = false;
 
   int64_t get_arrival_us() const { return ingress_us + delay_us; }
   const uint8_t* get_data() const { return reinterpret_cast<const uint8_t*>(this + 1); }

@@ -17,7 +17,8 @@ router::Packet convert_to_packet(const RingEntry& entry) {
           entry.previous == kNoRouter ? entry.input_port : router::kNoPort,
           entry.next == kNoRouter ? entry.output_port : router::kNoPort,
           /*uncaptured_size=*/0,
-          entry.is_reentering};
+          entry.is_reentering,
+          entry.is_diverted};
 }
 
 }  // namespace

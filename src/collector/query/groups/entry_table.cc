@@ -9,9 +9,9 @@ namespace {
 constexpr size_t kMinSlotCount = 16;
 constexpr size_t kPrefetchEntryCount = 24;
 
-bool have_equal_keys(const uint64_t* first, const uint64_t* second, size_t entry_size) {
+bool have_equal_keys(const uint64_t* first, const uint64_t* second, size_t key_end) {
   uint64_t differences = 0;
-  for (size_t word = kFirstKeyWord; word < entry_size; ++word) {
+  for (size_t word = kFirstKeyWord; word < key_end; ++word) {
     differences |= first[word] ^ second[word];
   }
   return differences == 0;
@@ -51,8 +51,13 @@ uint32_t EntryTable::add_entry(const uint64_t* entry) {
   for (; slots_[position].entry_number != 0; position = find_slot(position + 1, hash)) {
     const uint32_t index = slots_[position].entry_number - 1;
     uint64_t* total = &entries_[index * entry_size_];
-    if (have_equal_keys(entry, total, entry_size_)) {
+    if (have_equal_keys(entry, total, key_end_)) {
       for (size_t word = kFlowCountWord; word < kFirstKeyWord; ++word) total[word] += entry[word];
+      if (key_end_ < entry_size_) {
+        EstimateSpread spread = load_spread(total + key_end_);
+        spread.add_spread(load_spread(entry + key_end_));
+        store_spread(spread, total + key_end_);
+      }
       return index;
     }
   }

@@ -36,6 +36,8 @@ GroupLayout::GroupLayout(Grouping grouping, uint64_t hash_seed)
     used_width += width;
     if (is_address_field(key.field)) entry_size_ += 2;
   }
+  key_end_ = entry_size_;
+  if (grouping_.has_estimates) entry_size_ += kSpreadWordCount;
 }
 
 void GroupLayout::write_key(const KeyPosition& position, FieldReader& reader, RowSelection rows,
@@ -62,7 +64,7 @@ void GroupLayout::write_key(const KeyPosition& position, FieldReader& reader, Ro
 
 void GroupLayout::complete_entry(const GroupTotals& totals, uint64_t* entry) const {
   uint64_t hash = hash_seed_;
-  for (size_t word = kFirstKeyWord; word < entry_size_; ++word) hash = mix_hash(hash, entry[word]);
+  for (size_t word = kFirstKeyWord; word < key_end_; ++word) hash = mix_hash(hash, entry[word]);
   entry[kHashWord] = hash;
   entry[kFlowCountWord] = totals.flow_count;
   entry[kPacketsWord] = totals.packets;
@@ -123,6 +125,26 @@ void GroupLayout::make_entries(FieldReader& reader, RowSelection rows,
                     after.bytes - before.bytes},
                    &entries[run * entry_size_]);
   }
+  if (grouping_.has_estimates) write_spreads(reader, rows, entries);
+}
+
+void GroupLayout::write_spreads(FieldReader& reader, RowSelection rows,
+                                std::span<uint64_t> entries) const {
+  std::array<ValueBlock, 4> columns;
+  for (size_t column = 0; const Field field : {Field::kPacketLength, Field::kPackets, Field::kBytes,
+                                               Field::kSampleThreshold}) {
+    reader.read_values(field, rows, columns[column++]);
+  }
+  size_t index = 0;
+  const auto get_value = [&](size_t column) {
+    return static_cast<double>(static_cast<int64_t>(columns[column][index]));
+  };
+  for (; !entries.empty(); entries = entries.subspan(entry_size_)) {
+    EstimateSpread spread;
+    for (const size_t end = index + entries[kFlowCountWord]; index < end; ++index)
+      spread.add_packet(get_value(0), get_value(1), get_value(2), get_value(3));
+    store_spread(spread, &entries[key_end_]);
+  }
 }
 
 void GroupLayout::append_entry(std::span<const KeyValue> key, const GroupTotals& totals,
@@ -142,6 +164,7 @@ void GroupLayout::append_entry(std::span<const KeyValue> key, const GroupTotals&
 
 ResultRow GroupLayout::make_result_row(const uint64_t* entry) const {
   ResultRow result{{.counters = {entry[kPacketsWord], entry[kBytesWord]}}, {entry[kFlowCountWord]}};
+  if (grouping_.has_estimates) result.derived.spread = load_spread(entry + key_end_);
   for (const auto& [key, word, shift, width, address_word] : positions_) {
     get_definition(key.field).access.set_value(entry[word] >> shift & get_width_mask(width),
                                                result);

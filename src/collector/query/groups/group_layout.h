@@ -17,7 +17,8 @@ class GroupLayout {
 
   const Grouping& get_grouping() const { return grouping_; }
   uint64_t get_hash_seed() const { return hash_seed_; }
-  // In words.
+  // Both are in words.
+  size_t get_key_end() const { return key_end_; }
   size_t get_entry_size() const { return entry_size_; }
 
   // Replaces `entries` with one entry for each run of adjacent `rows` with one key.
@@ -44,6 +45,7 @@ class GroupLayout {
                    GroupTotals* totals_before) const;
   void write_key(const KeyPosition& position, FieldReader& reader, RowSelection rows,
                  uint64_t* entries) const;
+  void write_spreads(FieldReader& reader, RowSelection rows, std::span<uint64_t> entries) const;
   // Sets the words that precede the key.
   void complete_entry(const GroupTotals& totals, uint64_t* entry) const;
 
@@ -51,6 +53,7 @@ class GroupLayout {
   uint64_t hash_seed_;
   std::vector<KeyPosition> positions_;
   size_t entry_size_ = kFirstKeyWord;
+  size_t key_end_ = 0;
 };
 
 // The bits that `field` occupies in an entry, apart from those of an address.

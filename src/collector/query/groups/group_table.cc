@@ -16,7 +16,7 @@ std::optional<size_t> find_counter_word(Field field) {
 GroupTable::GroupTable(const GroupLayout& layout, size_t memory_limit_bytes)
     : layout_(layout), memory_limit_bytes_(memory_limit_bytes) {
   for (size_t index = 0; index < kStripeCount; ++index) {
-    stripes_.emplace_back(layout.get_entry_size());
+    stripes_.emplace_back(layout);
   }
 }
 

@@ -51,7 +51,8 @@ class GroupTable {
 
  private:
   struct Stripe {
-    explicit Stripe(size_t entry_size) : entries(entry_size) {}
+    explicit Stripe(const GroupLayout& layout)
+        : entries(layout.get_entry_size(), layout.get_key_end()) {}
 
     size_t get_allocated_bytes() const {
       return entries.get_allocated_bytes() + distinct.get_allocated_bytes();

@@ -12,7 +12,7 @@ constexpr unsigned kMaxDenseKeyWidth = 16;
 constexpr uint64_t kMaxDenseKeyCount = 1 << 19;
 
 bool is_dense_grouping(const Grouping& grouping) {
-  if (grouping.keys.size() != 1 || grouping.distinct) return false;
+  if (grouping.keys.size() != 1 || grouping.distinct || grouping.has_estimates) return false;
   const Field field = grouping.keys[0].field;
   if (is_as_field(field)) return true;
   return get_key_width(field) <= kMaxDenseKeyWidth && !is_address_field(field) &&

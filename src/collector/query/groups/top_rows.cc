@@ -13,7 +13,7 @@ bool RowOrder::operator()(const ResultRow& first, const ResultRow& second) const
     const FlowRow& row = result.row;
     return std::tie(row.epoch, row.key, row.context, row.tcp_flags, row.version,
                     row.counters.first_us, result.derived.source_route,
-                    result.derived.destination_route);
+                    result.derived.destination_route, result.derived.ends);
   };
   return get_key(first) < get_key(second);
 }

@@ -9,6 +9,7 @@
 
 #include "collector/query/request/filter_tokens.h"
 #include "collector/query/request/route_tests.h"
+#include "collector/query/request/sample_parser.h"
 #include "common/address_list/address_notation.h"
 #include "common/base/error.h"
 #include "common/rows/row_formatter.h"
@@ -130,6 +131,8 @@ class ExpressionParser {
         return make_value_condition(field, parse_values(UINT64_MAX));
       }
     }
+    if (std::optional<Condition> test = try_parse_end_test(tokens_, deployment_))
+      return *std::move(test);
     return parse_directed_test(parse_direction());
   }
 

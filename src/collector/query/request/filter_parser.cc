@@ -9,6 +9,7 @@
 
 #include "collector/query/request/filter_expression.h"
 #include "collector/query/request/request_body.h"
+#include "collector/query/request/sample_parser.h"
 #include "common/address_list/address_list.h"
 #include "common/address_list/address_notation.h"
 #include "common/base/error.h"
@@ -137,6 +138,8 @@ Condition parse_row_filter(const ApiRequest& request, const Deployment& deployme
     routers.push_back(make_equality_condition(Field::kRouter, deployment.get_router_id(name)));
   }
   if (!routers.empty()) conditions.push_back(make_disjunction(std::move(routers)));
+  if (Condition ends = parse_end_parameters(request, deployment); !is_unconditional(ends))
+    conditions.push_back(std::move(ends));
   add_address_conditions(request, conditions);
   add_port_condition(request, "dst_port", {Field::kDstPort}, conditions);
   add_port_condition(request, "src_port", {Field::kSrcPort}, conditions);

@@ -5,6 +5,7 @@
 #include "collector/query/request/field_parser.h"
 #include "collector/query/request/filter_parser.h"
 #include "collector/query/request/request_body.h"
+#include "collector/query/request/sample_parser.h"
 #include "common/base/error.h"
 
 namespace flowstitch::collector {
@@ -26,6 +27,12 @@ RowSource parse_row_source(const ApiRequest& request, RowKind kind, const Deploy
   const Timing& timing = deployment.timing;
   RowSource source{kind, parse_epoch_range(request, timing, now_us, kDefaultDurationUs),
                    parse_row_filter(request, deployment)};
+  if (request.get_flag("sampled")) {
+    if (kind != RowKind::kFlows) throw InputError("sampled does not apply to records");
+    refuse_parameters(request, "sampled", {"distinct", "ingress", "misdated"});
+    source.kind = RowKind::kSamples;
+    source.router_count = deployment.routers.size();
+  }
   if (source.range.get_epoch_count() == 0) {
     throw InputError("the period contains no ended epoch; the last one ended at {}",
                      format_time(timing.get_start_us(timing.get_epoch(now_us))));
@@ -95,12 +102,14 @@ ResultKind parse_result_kind(const ApiRequest& request, const Query& query) {
     refuse_parameters(request, "interval", {"offset", "count"});
     return ResultKind::kTimeSeries;
   }
-  return request.get_flag("total") || !query.grouping.keys.empty() || query.grouping.distinct
+  return request.get_flag("total") || query.source.kind == RowKind::kSamples ||
+                 !query.grouping.keys.empty() || query.grouping.distinct
              ? ResultKind::kGroups
              : ResultKind::kRows;
 }
 
 std::vector<Field> list_counter_fields(const Query& query) {
+  if (query.grouping.has_estimates) return {Field::kPackets, Field::kBytes};
   std::vector fields = {Field::kFlows, Field::kPackets, Field::kBytes};
   if (query.grouping.distinct) fields.insert(fields.begin(), Field::kDistinct);
   return fields;
@@ -159,6 +168,10 @@ std::vector<Field> list_result_fields(const Query& query) {
     fields.insert(fields.erase(fields.begin()), {Field::kStartUs, Field::kDurationUs});
   }
   std::ranges::copy(list_counter_fields(query), std::back_inserter(fields));
+  if (query.grouping.has_estimates) {
+    fields.insert(fields.end(), {Field::kBytesLow, Field::kBytesHigh, Field::kPacketsLow,
+                                 Field::kPacketsHigh, Field::kSamples});
+  }
   return fields;
 }
 
@@ -184,6 +197,7 @@ std::vector<Field> list_default_fields(const Query& query, bool shows_routes) {
 
 std::vector<ApiParameter> get_query_parameters() {
   std::vector<ApiParameter> parameters = get_filter_parameters();
+  std::ranges::copy(get_sample_parameters(), std::back_inserter(parameters));
   parameters.insert(
       parameters.end(),
       {
@@ -217,6 +231,7 @@ Query parse_query(const ApiRequest& request, RowKind kind, const Deployment& dep
               .has_row_count = request.get_flag("count"),
               .format = parse_format(request),
               .has_summary = request.get_flag("summary")};
+  resolve_sample_fields(query);
   query.kind = parse_result_kind(request, query);
   if (query.kind != ResultKind::kRows && query.format == ResultFormat::kBinary) {
     throw InputError("format binary holds only rows that are not grouped");

@@ -1,1 +1,1 @@
-add_module(MODULES collector/bgp collector/index common/address_list common/api)
+add_module(MODULES collector/bgp collector/index collector/samples common/address_list common/api)

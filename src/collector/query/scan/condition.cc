@@ -139,6 +139,19 @@ std::optional<std::vector<uint16_t>> list_required_ports(const Condition& condit
   return ports;
 }
 
+std::optional<std::vector<uint64_t>> list_required_numbers(const Condition& condition,
+                                                           Field field) {
+  const auto ranges =
+      list_required_values(condition, [&](const ValueTest& test) { return test.field == field; });
+  if (!ranges) return std::nullopt;
+  std::vector<uint64_t> numbers;
+  for (const auto& [first, last] : *ranges) {
+    if (last - first > UINT16_MAX) return std::nullopt;
+    for (uint64_t offset = 0; offset <= last - first; ++offset) numbers.push_back(first + offset);
+  }
+  return numbers;
+}
+
 uint64_t find_min_bytes(const Condition& condition) {
   const auto ranges = list_required_values(condition, [](const ValueTest& test) {
     return test.field == Field::kBytes && !test.values.contains(0);

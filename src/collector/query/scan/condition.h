@@ -76,6 +76,8 @@ std::vector<Field> list_tested_fields(const Condition& condition);
 std::optional<std::vector<AddressRange>> list_required_addresses(const Condition& condition);
 // The same for a few ports, of which a row has one as its source or destination port.
 std::optional<std::vector<uint16_t>> list_required_ports(const Condition& condition);
+// The same for a few values of `field`, ascending.
+std::optional<std::vector<uint64_t>> list_required_numbers(const Condition& condition, Field field);
 // A lower bound on the bytes of every matching row.
 uint64_t find_min_bytes(const Condition& condition);
 

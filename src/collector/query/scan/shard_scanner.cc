@@ -6,6 +6,7 @@
 #include "collector/merge/merged_batch.h"
 #include "collector/query/scan/chunk_filter.h"
 #include "collector/query/scan/run_scan.h"
+#include "collector/query/scan/sample_scan.h"
 #include "common/base/cancellation.h"
 
 namespace flowstitch::collector {
@@ -43,6 +44,14 @@ class ShardScan {
       epoch_bytes = scan_batches(rest.first(count));
       rest = rest.subspan(count);
     }
+  }
+
+  uint64_t scan_samples() {
+    return scan_sample_chunks(scanner_, source_, cancellation_,
+                              [&](RowChunk& chunk, size_t thread_index) {
+                                uint32_t first_row = 0;
+                                scan_chunk(chunk, nullptr, thread_index, first_row);
+                              });
   }
 
  private:
@@ -147,6 +156,8 @@ class ShardScan {
 uint64_t ShardScanner::scan_rows(const RowSource& source, const std::stop_token& cancellation,
                                  const SelectionHandler& handle_rows,
                                  const RollupSource& rollups) const {
+  if (source.kind == RowKind::kSamples)
+    return ShardScan(*this, source, cancellation, handle_rows).scan_samples();
   std::vector<EpochIdentity> epochs =
       read_epoch_identities(store, source.range.first, source.range.last);
   uint64_t revision = 0;

@@ -10,6 +10,7 @@
 #include "collector/query/scan/condition.h"
 #include "collector/query/scan/field_reader.h"
 #include "collector/query/scan/scan_progress.h"
+#include "collector/samples/sample_scanner.h"
 #include "common/api/time_range.h"
 
 namespace flowstitch::collector {
@@ -21,6 +22,9 @@ struct RowSource {
   Condition filter;
   RouteLookup routes;
   bool needs_snapshots = false;  // Whether FieldReader::get_snapshot is called.
+  // Only for RowKind::kSamples.
+  SampleEnds sample_ends = SampleEnds::kIngress;
+  size_t router_count = 0;
 };
 
 // Called on several threads at once. Returns false if it needs no more rows.

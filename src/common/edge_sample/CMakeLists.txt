@@ -1,0 +1,1 @@
+add_module(MODULES common/protocol common/flow PACKAGES libxxhash)

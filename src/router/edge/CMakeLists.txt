@@ -1,0 +1,1 @@
+add_module(MODULES common/batch common/edge_sample router/capture)
