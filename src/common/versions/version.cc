@@ -135,8 +135,6 @@ pb::Assignment make_assignment(std::span<const VersionPointer> versions, RouterI
         *ranges.mutable_ungranted_ranges() = version->tables.ungranted_tables(router);
       if (router < version->tables.large_flow_tables_size())
         *ranges.mutable_large_flow_ranges() = version->tables.large_flow_tables(router);
-      if (router < version->tables.unheld_tables_size())
-        *ranges.mutable_unheld_ranges() = version->tables.unheld_tables(router);
     }
   }
   *assignment.mutable_hash_keys() = versions.back()->get_info().hash_keys();

@@ -10,7 +10,6 @@
 #include "common/protocol/range_table.h"
 #include "controller/estimation/context_join.h"
 #include "controller/planner/large_flow_ranges.h"
-#include "controller/planner/overlap.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -516,25 +515,6 @@ void Replanner::set_tables(const RangeAssignment& assignment, PlanResult& result
   if (!large_flow_ranges.empty()) {
     *tables.mutable_large_flow_tables() = std::move(
         *encode_assignment(large_flow_ranges, config_.get_router_count()).mutable_routers());
-  }
-  {
-    const ContextGraph& graph = planner_.get_graph();
-    const SliceMasks owned = round_to_slices(index_ranges(graph, assignment), graph.get_threads());
-    SliceMasks held(graph.get_routed_count()), unheld(held.size());
-    for (ContextId id = 0; id < held.size(); ++id) {
-      const Context c = graph.get_context(id);
-      const auto& h = tables_[c.router].holdings;
-      const auto e = std::ranges::lower_bound(h, pack_hops(c.previous, c.next), {}, &ReportedHolding::hops);
-      const bool known = e != h.end() && e->hops == pack_hops(c.previous, c.next);
-      held[id] = known ? SliceMask(e->slices) : ~SliceMask();
-      unheld[id] = owned[id] & ~held[id];
-    }
-    const SliceMasks up = unite_path_masks(graph, unheld, Direction::kUpstream);
-    const SliceMasks down = unite_path_masks(graph, unheld, Direction::kDownstream);
-    const SliceGroup slices = SliceGroup::make_equal_slices();
-    RangesByContext ranges(graph.get_context_count());
-    for (ContextId id = 0; id < held.size(); ++id) slices.append_ranges((up[id] | down[id]) & ~owned[id], ranges[id]);
-    *tables.mutable_unheld_tables() = std::move(*encode_assignment(list_ranges(graph, std::move(ranges)), config_.get_router_count()).mutable_routers());
   }
   result.compressed_tables = compress_tables(tables, config_.planner.thread_count);
   result.tables = std::move(tables);

@@ -19,7 +19,7 @@ RouterVersionPointer decode_version(const pb::VersionRanges& message) {
   return std::make_shared<const RouterVersion>(RouterVersion{
       message.version(), message.cutover_us(), decode_ranges(message.ranges()),
       message.next_key_version(), message.grant_from_us(),
-      decode_ranges(message.ungranted_ranges()), decode_ranges(message.large_flow_ranges()), decode_ranges(message.unheld_ranges())});
+      decode_ranges(message.ungranted_ranges()), decode_ranges(message.large_flow_ranges())});
 }
 
 // The keys in use come first, because the file may since have got another key with the same id.

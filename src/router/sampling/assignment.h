@@ -28,7 +28,6 @@ struct RouterVersion {
   int64_t grant_from_us = 0;      // See VersionRanges in control.proto.
   RangesByHops ungranted_ranges;
   RangesByHops large_flow_ranges;
-  RangesByHops unheld_ranges;
 };
 
 using RouterVersionPointer = std::shared_ptr<const RouterVersion>;

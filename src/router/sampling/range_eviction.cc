@@ -54,10 +54,9 @@ class RangeEvictionSearch {
                         });
   }
 
-  std::optional<RangeEviction> find_farthest_lost_ranges(bool safe = false) const {
+  std::optional<RangeEviction> find_farthest_lost_ranges() const {
     const RangesByHops& own_ranges = versions_.back().version->ranges;
-    RangesByHops lost_ranges = subtract_context_ranges(epoch_ranges_, own_ranges);
-    if (safe) lost_ranges = subtract_context_ranges(lost_ranges, versions_.back().version->unheld_ranges);
+    const RangesByHops lost_ranges = subtract_context_ranges(epoch_ranges_, own_ranges);
     if (lost_ranges.empty()) return std::nullopt;
     const std::vector<EvictableRecord> records = list_records_(lost_ranges);
     if (records.size() <= record_count_ / kMinRangeEvictionDivisor) return std::nullopt;
@@ -150,13 +149,9 @@ std::optional<RangeEviction> RangeEvictionPolicy::choose_lost_ranges(
     return std::nullopt;
   }
   const RangeEvictionSearch search(now_us, versions, choose_record_count(now_us), list_records);
-  std::optional<RangeEviction> eviction;
-  for (const char* step = getenv("ORDER") ? getenv("ORDER") : "cf"; *step && !eviction; ++step) {
-    if (*step == 'c') eviction = search.find_in_lost_ranges(std::mem_fn(&ReceivedVersion::receipt_us));
-    if (*step == 's') eviction = search.find_farthest_lost_ranges(true);
-    if (*step == 'f') eviction = search.find_farthest_lost_ranges();
-    if (*step == 'g') eviction = search.find_in_gained_ranges();
-  }
+  std::optional<RangeEviction> eviction =
+      search.find_in_lost_ranges(std::mem_fn(&ReceivedVersion::receipt_us));
+  if (!eviction) eviction = search.find_farthest_lost_ranges();
   if (eviction) {
     last_attempt_us_ = now_us;
     last_record_count_ = eviction->slots.size();
