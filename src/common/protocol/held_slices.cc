@@ -1,5 +1,6 @@
 #include "common/protocol/held_slices.h"
 
+#include <algorithm>
 #include <bit>
 #include <cstring>
 
@@ -13,8 +14,11 @@ void append_held_slices(const HashRanges& ranges, pb::RouterLoad& load) {
   HeldSlices slices{};
   for (const HashRange& range : ranges) {
     const uint64_t end = count_middles_before(range.end);
-    for (uint64_t slice = count_middles_before(range.begin); slice < end; ++slice)
-      slices[slice / 64] |= uint64_t{1} << slice % 64;
+    for (uint64_t slice = count_middles_before(range.begin); slice < end;) {
+      const uint64_t bit_count = std::min(end - slice, 64 - slice % 64);
+      slices[slice / 64] |= UINT64_MAX >> (64 - bit_count) << slice % 64;
+      slice += bit_count;
+    }
   }
   load.mutable_held_slices()->append(reinterpret_cast<const char*>(slices.data()), sizeof(slices));
 }

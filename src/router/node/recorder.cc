@@ -37,6 +37,7 @@ Recorder::Recorder(const RecorderOptions& options, PacketSource& source, EpochEx
     throw InputError("epoch_seconds is {}, but a router supports at most {}",
                      convert_to_seconds(timing_.epoch_us), UINT32_MAX / kSecondUs);
   }
+  sampler_.set_context_handler(std::bind_front(&Recorder::hold_new_context, this));
 }
 
 void Recorder::start_measuring(int64_t start_us, RouterAssignment assignment,
@@ -150,7 +151,6 @@ void Recorder::read_source() {
   while (const size_t count = source_.read_packets(packets, limit_us_)) {
     limit_exporter_memory();
     if (is_standby_running_ && source_.is_congested()) stop_standby();
-    if (is_standby_running_) hold_new_contexts({packets.data(), count});
     record_packets({packets.data(), count});
   }
   if (const uint64_t discard_count = count_discards() - previous_discard_count) {

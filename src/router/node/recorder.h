@@ -91,7 +91,7 @@ class Recorder {
   void start_standby();
   void evict_standby_entries();
   void release_standby_ranges(const RangesByHops& ranges);
-  void hold_new_contexts(std::span<const Packet> packets);
+  void hold_new_context(uint32_t hops);
   void stop_standby();
   // `choose` is a method of RangeEvictionPolicy.
   void evict_moved_ranges(decltype(&RangeEvictionPolicy::choose_eviction) choose);

@@ -22,16 +22,10 @@ void Recorder::start_standby() {
   sampler_.set_claims(claims_.list_effective_claims());
 }
 
-void Recorder::hold_new_contexts(std::span<const Packet> packets) {
-  bool has_new_context = false;
-  for (const Packet& packet : packets) {
-    const uint32_t hops = pack_hops(packet.previous, packet.next);
-    if (!sampler_.try_add_context(hops)) [[likely]]
-      continue;
-    claims_.hold_new_context(hops);
-    has_new_context = true;
-  }
-  if (has_new_context) sampler_.set_claims(claims_.list_effective_claims());
+void Recorder::hold_new_context(uint32_t hops) {
+  if (!is_standby_running_) return;
+  claims_.hold_new_context(hops);
+  sampler_.set_claims(claims_.list_effective_claims());
 }
 
 void Recorder::stop_standby() {

@@ -190,7 +190,10 @@ void Sampler::find_contexts(std::span<const Packet> upcoming_packets) {
     index = find_known_contexts(index, end);
     if (index == end) continue;
     const ParsedPacket& packet = batch_.parsed[index];
+    const ContextIndex known_count = contexts_.get_context_count();
     const bool is_tracked = contexts_.find_or_add_context(packet.hops) != kNoContext;
+    if (contexts_.get_context_count() > known_count && handle_new_context_)
+      handle_new_context_(packet.hops);
     if (is_tracked && packet.time_us >= earliest_us_) continue;
     ++(is_tracked ? late_packet_count_ : untracked_packet_count_);
     batch_.remove_packet(index);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <optional>
 #include <span>
 #include <vector>
@@ -63,10 +64,10 @@ class Sampler {
   void allow_huge_pages() { table_.set_huge_page_slot_count(previous_record_count_); }
   // Gives the next ContextIndex to `hops`, unless it has one or max_context_count is reached.
   void add_context(uint32_t hops) { contexts_.find_or_add_context(hops); }
-  // The same, and returns true only if `hops` has got a new index.
-  bool try_add_context(uint32_t hops) {
-    return contexts_.find_context(hops) == kNoContext &&
-           contexts_.find_or_add_context(hops) != kNoContext;
+  // `handler` gets the hops of each context that a packet adds, before that packet is selected. It
+  // may call set_claims.
+  void set_context_handler(std::function<void(uint32_t)> handler) {
+    handle_new_context_ = std::move(handler);
   }
   // Packets with earlier timestamps are discarded from now on.
   void set_earliest_time(int64_t time_us) { earliest_us_ = time_us; }
@@ -180,8 +181,7 @@ class Sampler {
   // Null if no claim has `position` for `context`.
   const EffectiveClaim* find_claim(ContextIndex context, uint32_t position) const;
   bool is_record_optional(SlotIndex slot) const;
-  // Calls visit(SlotIndex), which may erase the entry.
-  void visit_standby_entries(const RangesByHops& ranges, const auto& visit);
+  std::vector<SlotIndex> list_standby_entries(const RangesByHops& ranges);
   // Returns false if `slot` remains a standby entry.
   bool try_record_standby_entry(SlotIndex slot, const ClaimLedger& claims, uint64_t min_bytes);
   // Removes the late and the untracked packets from `batch_`.
@@ -235,6 +235,7 @@ class Sampler {
   std::array<FlowTable::IndexProbe, PacketBatch::kCapacity> probes_{};
   std::array<SlotIndex, PacketBatch::kCapacity> predicted_slots_{};
   ContextTable contexts_;
+  std::function<void(uint32_t)> handle_new_context_;
   ZeroedArray<ContextTraffic> traffic_;  // By ContextIndex.
   DistinctSketch epoch_flows_;           // The flows of the open epoch.
   DistinctSketch recent_flows_;          // The same for the open and the preceding epoch.

@@ -3,19 +3,28 @@
 
 namespace flowstitch::router {
 
-void Sampler::visit_standby_entries(const RangesByHops& ranges, const auto& visit) {
-  if (standby_count_ == 0) return;
+std::vector<SlotIndex> Sampler::list_standby_entries(const RangesByHops& ranges) {
+  if (standby_count_ == 0) return {};
   const Selection selection(ranges, contexts_);
-  table_.visit_slots([&](SlotIndex slot) {
-    if (table_.is_standby(slot) &&
-        selection.contains_position(table_.get_context(slot), table_.get_hash(slot).position)) {
-      visit(slot);
-    }
+  // A branch on each slot would be unpredictable, and would stop the loads of the next ones.
+  std::vector<SlotIndex> slots(standby_count_ + 1);
+  size_t count = 0;
+  for (SlotIndex slot = 0; slot < table_.get_used_slot_count(); ++slot) {
+    slots[count] = slot;
+    count += static_cast<size_t>(table_.has_record(slot)) &
+             static_cast<size_t>(table_.is_standby(slot)) &
+             static_cast<size_t>(
+                 selection.may_own(table_.get_context(slot), table_.get_hash(slot).position));
+  }
+  slots.resize(count);
+  std::erase_if(slots, [&](SlotIndex slot) {
+    return !selection.owns_position(table_.get_context(slot), table_.get_hash(slot).position);
   });
+  return slots;
 }
 
 void Sampler::grant_standby_entries(const StandbyGrant& grant) {
-  visit_standby_entries(grant.ranges, [&](SlotIndex slot) {
+  for (const SlotIndex slot : list_standby_entries(grant.ranges)) {
     --standby_count_;
     if (grant.begin_us > epoch_start_us_ &&
         epoch_start_us_ + table_.sum_parts(slot).last_us < grant.begin_us) {
@@ -23,11 +32,12 @@ void Sampler::grant_standby_entries(const StandbyGrant& grant) {
     } else {
       table_.set_version(slot, grant.version);
     }
-  });
+  }
 }
 
 bool Sampler::try_record_standby_entry(SlotIndex slot, const ClaimLedger& claims,
                                        uint64_t min_bytes) {
+  if (min_bytes == UINT64_MAX) return false;
   const Counters total = table_.sum_parts(slot);
   if (total.bytes <= min_bytes) return false;
   table_.set_version(
@@ -38,12 +48,14 @@ bool Sampler::try_record_standby_entry(SlotIndex slot, const ClaimLedger& claims
 }
 
 void Sampler::erase_standby_entries(const RangesByHops& ranges, const ClaimLedger& claims) {
-  std::vector<SlotIndex> slots;
-  visit_standby_entries(ranges, [&](SlotIndex slot) { slots.push_back(slot); });
+  const std::vector<SlotIndex> slots = list_standby_entries(ranges);
   const uint64_t min_bytes =
       claims.has_large_flow_ranges() ? shedder_.measure_large_flow_bytes(table_) : UINT64_MAX;
   constexpr size_t kPrefetchDistance = 8;
   for (size_t index = 0; index < slots.size(); ++index) {
+    const SlotIndex last_slot = slots[std::min(index + 2 * kPrefetchDistance, slots.size() - 1)];
+    table_.prefetch_slot(last_slot);
+    table_.prefetch_details(last_slot);
     const SlotIndex later_slot = slots[std::min(index + kPrefetchDistance, slots.size() - 1)];
     table_.prefetch_index(table_.get_context(later_slot), table_.get_hash(later_slot));
     if (!try_record_standby_entry(slots[index], claims, min_bytes))

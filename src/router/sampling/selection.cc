@@ -38,6 +38,7 @@ void Selection::build_bitmaps() {
   slice_shift_ = kMinSliceShift;
   while (get_slice(row_count_, UINT32_MAX) >= kMaxSliceCount) ++slice_shift_;
   partly_owned_ = wholly_owned_ = Bitmap(get_slice(row_count_, UINT32_MAX) / 64 + 1);
+  slice_sets_.assign(partly_owned_.size(), kMixedSlice);
 
   const uint64_t width = uint64_t{1} << slice_shift_;
   for (size_t context = 0; context < row_count_; ++context) {
@@ -45,8 +46,11 @@ void Selection::build_bitmaps() {
       const size_t row_start = get_slice(context, 0);
       set_bit_range(row_start + grant.first / width, row_start + grant.last / width + 1,
                     partly_owned_);
-      set_bit_range(row_start + (grant.first + width - 1) / width,
-                    row_start + (uint64_t{grant.last} + 1) / width, wholly_owned_);
+      const size_t begin = row_start + (grant.first + width - 1) / width;
+      const size_t end = row_start + (uint64_t{grant.last} + 1) / width;
+      set_bit_range(begin, end, wholly_owned_);
+      for (size_t slice = (begin + 63) >> kCoarseShift; slice < end >> kCoarseShift; ++slice)
+        slice_sets_[slice] = static_cast<uint8_t>(std::min<uint32_t>(grant.set_index, kMixedSlice));
     }
   }
 }

@@ -40,7 +40,9 @@ class Selection {
   uint32_t find_set(ContextIndex context, uint32_t position) const;
   // The same for a position that `context` is known to own.
   uint32_t find_owning_set(ContextIndex context, uint32_t position) const {
-    return sole_set_ != kNoSet ? sole_set_ : find_set(context, position);
+    if (sole_set_ != kNoSet) return sole_set_;
+    const uint8_t set = slice_sets_[get_slice(context, position) >> kCoarseShift];
+    return set != kMixedSlice ? set : find_set(context, position);
   }
 
  private:
@@ -49,6 +51,9 @@ class Selection {
     uint32_t last;  // Inclusive.
     uint32_t set_index;
   };
+
+  static constexpr int kCoarseShift = 6;  // A coarse slice is one word of a bitmap.
+  static constexpr uint8_t kMixedSlice = UINT8_MAX;
 
   using Bitmap = std::vector<uint64_t>;
 
@@ -64,6 +69,7 @@ class Selection {
   std::vector<std::vector<Grant>> grants_;  // By ContextIndex; sorted and disjoint.
   Bitmap partly_owned_;                     // By slice. Includes the wholly owned ones.
   Bitmap wholly_owned_;
+  std::vector<uint8_t> slice_sets_;  // By coarse slice: the set that has all of it, or kMixedSlice.
   size_t row_count_ = 0;
   uint32_t sole_set_ = 0;  // The set of all grants, or kNoSet if they differ.
   int slice_shift_ = 0;    // A slice has 2^slice_shift_ positions.

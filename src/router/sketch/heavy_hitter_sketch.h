@@ -56,6 +56,14 @@ class HeavyHitterSketch {
     const auto way_number = static_cast<uint32_t>(numbers[0]);
     return (bucket_index * kWayCount + way_number - 1) | -static_cast<size_t>(way_number == 0);
   }
+  [[gnu::always_inline]] void prefetch_entry(size_t index) const {
+    for (size_t offset = 0; offset < sizeof(Entry); offset += kCacheLineSize)
+      __builtin_prefetch(reinterpret_cast<const char*>(&entries_[index]) + offset, /*rw=*/1);
+  }
+  // The entry that a key without one would take.
+  [[gnu::always_inline]] size_t find_replaced_entry(uint64_t hash) const {
+    return find_lightest_entry(get_bucket_index(hash));
+  }
   bool has_key(size_t index, const Key& key) const {
     static_assert(std::has_unique_object_representations_v<Key>);
     return memcmp(&entries_[index].key, &key, sizeof(Key)) == 0;
@@ -108,7 +116,8 @@ class HeavyHitterSketch {
     std::array<uint32_t, kWayCount> states;  // The weight, and kPinnedFlag.
   };
 
-  struct Entry {
+  // It spans no more cache lines than its size needs.
+  struct alignas(std::min(std::bit_ceil(sizeof(Key) + sizeof(Value)), kCacheLineSize)) Entry {
     Key key;
     Value value;
   };
@@ -142,12 +151,14 @@ class HeavyHitterSketch {
     buckets_[index / kWayCount].tags[index % kWayCount] = get_tag(hash);
     max_unlisted_weight_ = std::max(max_unlisted_weight_, get_state(index) &= kMaxWeight);
     entries_[index].key = key;
-    entries_[index].value = {};
+    entries_[index].value = initial_value_;
     return index;
   }
 
   ZeroedArray<Bucket> buckets_;
   ZeroedArray<Entry> entries_;
+  // GCC clears a large Value with a string instruction, which stalls the loads that follow.
+  Value initial_value_{};
   uint32_t max_unlisted_weight_ = 0;
 };
 

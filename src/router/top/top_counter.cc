@@ -106,17 +106,26 @@ void TopCounter::add_to_sketch(const ParsedPacket* packets, const float* new_flo
     hit_ranks[hit_count] = static_cast<uint16_t>(rank);
     hit_count += entries[rank] != AddressSketch::kNoEntry;
   }
-  for (const size_t rank : std::span(hit_ranks).first(hit_count)) {
+  const std::span hits = std::span(hit_ranks).first(hit_count);
+  for (const size_t rank : hits) sketch.prefetch_entry(entries[rank]);
+  for (const size_t rank : hits) {
     if (sketch.has_key(entries[rank], get_key(rank))) [[likely]] {
       add_packet(rank, sketch.add_entry_weight(entries[rank], 1));
     } else {
       entries[rank] = AddressSketch::kNoEntry;
     }
   }
-  for (size_t rank = 0; interval == 1 && rank < count; ++rank) {
-    if (entries[rank] != AddressSketch::kNoEntry) continue;
-    add_packet(rank, sketch.add_weight(get_key(rank), hashes[rank], 1));
+  if (interval > 1) return;
+  std::array<uint16_t, kMaxParsedPacketCount> miss_ranks;
+  size_t miss_count = 0;
+  for (size_t rank = 0; rank < count; ++rank) {
+    miss_ranks[miss_count] = static_cast<uint16_t>(rank);
+    miss_count += entries[rank] == AddressSketch::kNoEntry;
   }
+  const std::span misses = std::span(miss_ranks).first(miss_count);
+  for (const size_t rank : misses) sketch.prefetch_entry(sketch.find_replaced_entry(hashes[rank]));
+  for (const size_t rank : misses)
+    add_packet(rank, sketch.add_weight(get_key(rank), hashes[rank], 1));
 }
 
 TopCounter::Slot& TopCounter::find_slot(TopWindow window) {
