@@ -117,6 +117,8 @@ class TableForecaster {
     }
     double future_count = 1;
     double open_count = 1;
+    forecast_.contexts.reserve(input_.traffic.size());
+    forecast_.holdings.reserve(input_.traffic.size());
     for (const TrafficEstimate& traffic : input_.traffic) {
       const ReportedHolding holding = find_holding(traffic.context);
       const double unreported_count =
@@ -137,11 +139,17 @@ class TableForecaster {
 
  private:
   // Each epoch begins with all slices as standby.
-  ReportedHolding find_holding(const Context& context) const {
+  ReportedHolding find_holding(const Context& context) {
     const TableState& table = input_.tables[context.router];
+    // The contexts ascend, so the search continues where it ended.
+    if (std::exchange(searched_router_, context.router) != context.router)
+      remaining_holdings_ =
+          is_open(table) ? std::span(table.holdings) : decltype(remaining_holdings_)();
     const uint32_t hops = pack_hops(context.previous, context.next);
-    const auto entry = std::ranges::lower_bound(table.holdings, hops, {}, &ReportedHolding::hops);
-    if (is_open(table) && entry != table.holdings.end() && entry->hops == hops) return *entry;
+    while (!remaining_holdings_.empty() && remaining_holdings_.front().hops < hops)
+      remaining_holdings_ = remaining_holdings_.subspan(1);
+    if (!remaining_holdings_.empty() && remaining_holdings_.front().hops == hops)
+      return remaining_holdings_.front();
     ReportedHolding holding;
     holding.slices.fill(UINT64_MAX);
     return holding;
@@ -225,6 +233,8 @@ class TableForecaster {
   double deactivation_;  // Of a version that is published now.
   // By router, of the flows in progress at its last report. Absent before the open epoch.
   std::vector<std::optional<double>> unseen_shares_;
+  RouterId searched_router_ = kNoRouter;
+  std::span<const ReportedHolding> remaining_holdings_;  // Of that router.
   Forecast forecast_;
 };
 

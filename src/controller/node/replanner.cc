@@ -10,6 +10,7 @@
 #include "common/protocol/range_table.h"
 #include "controller/estimation/context_join.h"
 #include "controller/planner/large_flow_ranges.h"
+#include "controller/planner/task_pool.h"
 
 namespace flowstitch::controller {
 namespace {
@@ -125,16 +126,25 @@ void Replanner::add_observations(int64_t now_us, const RoutesPointer& routes,
                                  std::span<const LoadSample> samples) {
   forget_former_paths(now_us);
   if (!routes_) change_routes(now_us, routes);
-  for (const auto& [router, incarnation, load] : samples) {
-    estimator_.add_load(router, incarnation, load);
-    if (!traffic_start_us_ && !load.hops().empty()) traffic_start_us_ = now_us;
-    tables_[router] = read_table_state(load);
-  }
+  add_samples(now_us, samples);
   if (routes == routes_) return;
   if (config_.uses_standby) {
     for (const RoutesPointer& skipped : routes->skipped_routes) change_routes(now_us, skipped);
   }
   change_routes(now_us, routes);
+}
+
+void Replanner::add_samples(int64_t now_us, std::span<const LoadSample> samples) {
+  const auto has_traffic = [](const LoadSample& sample) { return !sample.load.hops().empty(); };
+  if (!traffic_start_us_ && std::ranges::any_of(samples, has_traffic)) traffic_start_us_ = now_us;
+  const AdjacencyLists<const LoadSample*> lists(tables_.size(), [&](const auto& add) {
+    for (const LoadSample& sample : samples) add(sample.router, &sample);
+  });
+  run_pooled_tasks(tables_.size(), choose_threads(config_), [&](size_t router, size_t) {
+    for (const LoadSample* sample : lists[router])
+      estimator_.add_load(sample->router, sample->incarnation, sample->load);
+    if (!lists[router].empty()) tables_[router] = read_table_state(lists[router].back()->load);
+  });
 }
 
 // Keeps those that a grant for the open epoch can reach.

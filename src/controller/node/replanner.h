@@ -82,6 +82,7 @@ class Replanner {
   PlanResult update_plan(const PlanRequest& request);
 
  private:
+  void add_samples(int64_t now_us, std::span<const LoadSample> samples);
   void change_routes(int64_t now_us, const RoutesPointer& routes);
   void forget_former_paths(int64_t now_us);
   void add_observed_links(std::span<const TrafficEstimate> traffic);

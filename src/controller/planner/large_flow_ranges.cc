@@ -10,14 +10,14 @@ namespace {
 
 // By routed context, the equal slices of which `assignment` gives it any part.
 SliceMasks enclose_in_slices(const ContextGraph& graph, const RangeAssignment& assignment) {
-  constexpr uint64_t kSliceWidth = kHashSpaceSize / kSliceCount;
   SliceMasks masks(graph.get_routed_count());
   visit_indexes(graph.get_threads(), assignment.size(), [&](size_t index) {
     const ContextId id = graph.find_context(assignment[index].context);
     if (id >= masks.size()) return;
     for (const HashRange& range : assignment[index].ranges) {
-      masks[id] |= SliceMask::make_interval(static_cast<int>(range.begin / kSliceWidth),
-                                            static_cast<int>((range.end - 1) / kSliceWidth) + 1);
+      masks[id] |=
+          SliceMask::make_interval(static_cast<int>(range.begin / kHashesPerSlice),
+                                   static_cast<int>((range.end - 1) / kHashesPerSlice) + 1);
     }
   });
   return masks;

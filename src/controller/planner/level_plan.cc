@@ -4,6 +4,8 @@
 #include <cmath>
 #include <numeric>
 
+#include "controller/planner/parallel_passes.h"
+
 namespace flowstitch::controller {
 namespace {
 
@@ -87,8 +89,8 @@ std::vector<LevelVariable> build_variables(const PlanningProblem& problem, const
 Level measure_held_distance(const SliceMask& held_mask, Level level, int direction) {
   constexpr Level kLevelsPerSlice = kMaxLevel / kSliceCount;
   const int first = (level + kLevelsPerSlice / 2 - 1) / kLevelsPerSlice - (direction < 0 ? 1 : 0);
-  int slice = first;
-  while (slice >= 0 && slice < kSliceCount && held_mask.has_slice(slice)) slice += direction;
+  const int slice =
+      direction > 0 ? (~held_mask).find_slice(first) : (~held_mask).find_slice_before(first + 1);
   return slice < 0 || slice == kSliceCount ? kMaxLevel : std::abs(slice - first) * kLevelsPerSlice;
 }
 
@@ -265,11 +267,11 @@ std::vector<double> compute_level_loads(const PlanningProblem& problem,
 
 RangesByContext compute_level_ranges(const PlanningProblem& problem, const VertexLevels& levels) {
   RangesByContext ranges(problem.graph.get_context_count());
-  for (ContextId id = 0; id < ranges.size(); ++id) {
+  visit_indexes(problem.graph.get_threads(), ranges.size(), [&](size_t id) {
     const ContextArc arc = problem.graph.get_arc(id);
-    if (get_width(levels, arc) == 0) continue;
+    if (get_width(levels, arc) == 0) return;
     ranges[id] = {{levels[arc.tail] * kHashesPerLevel, levels[arc.head] * kHashesPerLevel}};
-  }
+  });
   clear_excluded_ranges(problem, ranges);
   return ranges;
 }

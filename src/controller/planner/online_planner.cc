@@ -43,7 +43,11 @@ void scale_budgets_by_certainty(std::span<const RouterId> edge_routers, PlanInpu
 // Keeps the cheapest valid plan of those that it is given.
 class OnlinePlanner::PlanSelection {
  public:
-  explicit PlanSelection(const ControlObjective& objective) : objective_(&objective) {}
+  explicit PlanSelection(const ControlObjective& objective, DeadlineCheck is_preempted = {})
+      : objective_(&objective), is_preempted_(std::move(is_preempted)) {}
+
+  // The selection is then incomplete.
+  bool is_preempted() const { return is_preempted_ && is_preempted_(); }
 
   // Returns false if `ranges` are empty or not valid. They must save `min_saving`, as in
   // saves_share, to replace an earlier plan.
@@ -67,13 +71,15 @@ class OnlinePlanner::PlanSelection {
   void add_levels(OrderScope scope, const std::optional<VertexLevels>& current,
                   const DeadlineCheck& is_expired) {
     const PlanningProblem& problem = objective_->get_problem();
-    add_ranges(compute_level_ranges(
-        problem, solve_levels(problem, objective_->get_cost_model(), scope, current, is_expired)));
+    const VertexLevels levels =
+        solve_levels(problem, objective_->get_cost_model(), scope, current, is_expired);
+    if (!is_preempted()) add_ranges(compute_level_ranges(problem, levels));
   }
 
   // Without allow_overlap, gives up protection against reroutes only while tables overflow.
   void add_level_plans(const std::optional<VertexLevels>& current, const StageTimer& start_stage) {
     add_levels(OrderScope::kAllTransit, current, start_stage());
+    if (is_preempted()) return;
     if (objective_->get_problem().options.allow_overlap) {
       add_levels(OrderScope::kNone, current, start_stage());
     } else if (!has_lossless_plan()) {
@@ -99,6 +105,7 @@ class OnlinePlanner::PlanSelection {
 
  private:
   const ControlObjective* objective_;
+  DeadlineCheck is_preempted_;
   RangesByContext ranges_;
   PlanAssessment assessment_;
 };
@@ -184,30 +191,12 @@ PlanAssessment OnlinePlanner::assess_current_ranges(const ControlObjective& obje
   return objective.assess_ranges(current_, has_overlap(get_graph(), current_));
 }
 
-// Returns nothing if it is preempted.
-RangesByContext OnlinePlanner::search_ranges(const ControlObjective& objective,
-                                             const RangesByContext& start,
-                                             const StageTimer& start_stage,
-                                             const DeadlineCheck& is_preempted) {
-  prepare_search(is_preempted);
-  if (is_preempted && is_preempted()) return {};
-  RangesByContext ranges = search_slices(objective, routes_, start, ++solve_count_, start_stage());
-  if (is_preempted && is_preempted()) ranges.clear();
-  return ranges;
-}
-
-// Both solvers make their start valid even after the deadline.
-RangesByContext OnlinePlanner::remove_slice_overlaps(const ControlObjective& objective,
-                                                     const RangesByContext& start) {
-  return search_slices(objective, routes_, start, /*seed=*/0, [] { return true; });
-}
-
 AssessedPlan OnlinePlanner::remove_overlaps(const ControlInput& input) {
   const PlanningProblem problem = make_problem(input);
   const ControlObjective objective(problem, input.forecast, held_, model_counts_, paths_);
   PlanSelection selection(objective);
   const std::optional<VertexLevels> levels = infer_levels(problem);
-  selection.add_ranges(remove_slice_overlaps(objective, problem.current_ranges));
+  selection.add_ranges(repair_slices(objective, routes_, problem.current_ranges));
   if (levels || !selection.has_plan()) {
     selection.add_levels(OrderScope::kRouted, levels, [] { return true; });
   }
@@ -216,14 +205,13 @@ AssessedPlan OnlinePlanner::remove_overlaps(const ControlInput& input) {
 
 PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
                                             const StageTimer& start_stage) {
-  const auto is_preempted = [&] { return input.is_preempted && input.is_preempted(); };
   const PlanningProblem problem = make_problem(input);
   fit_traffic(input.network.loads);
   const ControlObjective objective(problem, input.forecast, held_, model_counts_, paths_);
   PlanImprovement improvement{.current = assess_current_ranges(objective)};
-  if (is_preempted()) return improvement;
+  PlanSelection selection(objective, input.is_preempted);
+  if (selection.is_preempted()) return improvement;
 
-  PlanSelection selection(objective);
   const std::optional<VertexLevels> levels = infer_levels(problem);
   // Under a pattern plan, a level plan moves most flows, which pays only at an epoch boundary.
   if (levels || input.target != nullptr || input.tries_level_plans ||
@@ -236,23 +224,29 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
   const bool are_levels_sufficient =
       selection.has_lossless_plan() ||
       (input.target == nullptr && selection.saves_share(improvement.current, sufficient_saving));
+  if (selection.is_preempted()) return improvement;
+  const auto search_from = [&](const RangesByContext& start) {
+    return search_slices(objective, routes_, start, ++solve_count_, start_stage,
+                         input.is_preempted);
+  };
   if (!are_levels_sufficient && input.target != nullptr) {
     RangesByContext target = index_ranges(get_graph(), *input.target);
-    selection.add_ranges(search_ranges(objective, target, start_stage, input.is_preempted));
+    selection.add_ranges(search_from(target));
     clear_excluded_ranges(problem, target);
     // A short search fills the target's gaps and has no time left to undo the overflow of that.
     if (!selection.add_ranges(target))
-      selection.add_ranges(remove_slice_overlaps(objective, target));
+      selection.add_ranges(repair_slices(objective, routes_, target));
   } else if (!are_levels_sufficient) {
     const bool is_current_cheapest = improvement.current.cost <= selection.get_cost();
     const RangesByContext& start =
         is_current_cheapest ? problem.current_ranges : selection.get_ranges();
     // A pattern plan spends every free slot on moves, which a short surge does not repay.
-    selection.add_ranges(search_ranges(objective, start, start_stage, input.is_preempted),
+    selection.add_ranges(search_from(start),
                          levels && input.is_overload_recent ? kDecisiveSaving : 0);
   }
-  if (is_preempted()) return improvement;
-  if (!selection.has_plan()) selection.add_level_plans(levels, start_stage);
+  if (!selection.has_plan() && !selection.is_preempted())
+    selection.add_level_plans(levels, start_stage);
+  if (selection.is_preempted()) return improvement;
   const bool is_lossless = selection.has_lossless_plan();
   improvement.plan = selection.take_plan();
   improvement.restores_levels =

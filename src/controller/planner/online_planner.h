@@ -33,9 +33,6 @@ struct PlanImprovement {
   bool restores_levels = false;  // True if a lossless level plan would replace a pattern plan.
 };
 
-// Starts the time limit of one stage of a solve. Its result may be empty.
-using StageTimer = std::function<DeadlineCheck()>;
-
 // It reads no clock, and it is not thread-safe. Throws InputError on an invalid input.
 class OnlinePlanner {
  public:
@@ -76,10 +73,6 @@ class OnlinePlanner {
   void update_model();
   PlanningProblem make_problem(const ControlInput& input);
   PlanAssessment assess_current_ranges(const ControlObjective& objective) const;
-  RangesByContext remove_slice_overlaps(const ControlObjective& objective,
-                                        const RangesByContext& start);
-  RangesByContext search_ranges(const ControlObjective& objective, const RangesByContext& start,
-                                const StageTimer& start_stage, const DeadlineCheck& is_preempted);
 
   PlannerOptions options_;
   std::vector<RouterId> edge_routers_;

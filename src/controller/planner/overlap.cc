@@ -42,23 +42,29 @@ bool has_overlapping_slices(const ContextGraph& graph, std::span<const SliceMask
 
 SliceMasks unite_path_masks(const ContextGraph& graph, std::span<const SliceMask> masks,
                             Direction direction) {
-  const auto unite_group = [&](const PathGroup& group) {
-    SliceMasks unions(graph.get_routed_count());
+  const bool is_upstream = direction == Direction::kUpstream;
+  const std::vector<SliceMasks> group_masks = map_path_groups(graph, [&](const PathGroup& group) {
     SliceMasks node_masks(group.get_node_count());
-    const auto propagate_mask = [&](ContextId id, PathNode from, PathNode to) {
-      const SliceMask mask = node_masks[from];
-      unions[id] |= mask;
-      node_masks[to] |= mask | masks[id];
-    };
-    if (direction == Direction::kUpstream) {
-      for (const auto [id, tail, head] : group.steps) propagate_mask(id, tail, head);
+    if (is_upstream) {
+      for (const auto [id, tail, head] : group.steps)
+        node_masks[head] |= node_masks[tail] | masks[id];
     } else {
       for (auto step = group.steps.rbegin(); step != group.steps.rend(); ++step)
-        propagate_mask(step->id, step->head, step->tail);
+        node_masks[step->tail] |= node_masks[step->head] | masks[step->id];
     }
-    return unions;
-  };
-  return combine_parts(graph.get_threads(), map_path_groups(graph, unite_group), std::bit_or());
+    return node_masks;
+  });
+  SliceMasks unions(graph.get_routed_count());
+  visit_routers(graph, [&](RouterId router) {
+    for (size_t index = 0; index < group_masks.size(); ++index) {
+      const PathGroup& group = graph.get_path_groups()[index];
+      for (const PathNode node : group.nodes_by_router[router]) {
+        for (const auto [id, tail, head] : group.get_steps_to(node))
+          unions[id] |= group_masks[index][is_upstream ? tail : head];
+      }
+    }
+  });
+  return unions;
 }
 
 bool has_overlap(const ContextGraph& graph, const RangesByContext& ranges) {

@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "common/base/context.h"
+#include "controller/planner/adjacency.h"
 
 namespace flowstitch::controller {
 
@@ -37,10 +38,11 @@ struct PathGroup {
   }
 
   std::vector<RouterId> targets;
-  std::vector<PathNode> egress_nodes;  // Parallel to `targets`.
-  std::vector<PathStep> steps;         // Each follows all steps upstream of it.
-  std::vector<uint32_t> first_steps;   // By node, with one more element.
-  std::vector<RouterId> node_routers;  // By node, the router of the steps to it.
+  std::vector<PathNode> egress_nodes;        // Parallel to `targets`.
+  std::vector<PathStep> steps;               // Each follows all steps upstream of it.
+  std::vector<uint32_t> first_steps;         // By node, with one more element.
+  std::vector<RouterId> node_routers;        // By node, the router of the steps to it.
+  AdjacencyLists<PathNode> nodes_by_router;  // The inverse of that.
   std::vector<PathNode> target_nodes;
   std::vector<uint32_t> first_target_nodes;  // Parallel to `targets`, with one more element.
 };

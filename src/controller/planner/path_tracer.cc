@@ -49,8 +49,15 @@ std::vector<std::vector<RouterId>> group_targets(const Routing& routing,
 PathGroup PathTracer::trace_paths(const ContextGraph& graph, std::vector<RouterId> targets) {
   PathTracer tracer(graph);
   for (const RouterId target : targets) tracer.add_target(target);
-  tracer.group_.targets = std::move(targets);
-  return std::move(tracer.group_);
+  PathGroup group = std::move(tracer.group_);
+  group.targets = std::move(targets);
+  group.nodes_by_router = {graph.get_router_count(), [&](const auto& add) {
+                             for (PathNode node = graph.get_router_count();
+                                  node < group.get_node_count(); ++node) {
+                               add(group.node_routers[node], node);
+                             }
+                           }};
+  return group;
 }
 
 PathTracer::PathTracer(const ContextGraph& graph)

@@ -89,6 +89,9 @@ using DeadlineCheck = std::function<bool()>;
 // call.
 using SolveTimer = std::function<DeadlineCheck(double share)>;
 
+// Starts the time limit of one stage of a solve. Its result may be empty.
+using StageTimer = std::function<DeadlineCheck()>;
+
 class RouteCache;
 
 // Caches routes and solver state between calls. It reads no clock: without a DeadlineCheck, equal

@@ -49,6 +49,22 @@ class alignas(kSliceCount / 8) SliceMask {
     }
     return kSliceCount;
   }
+  // The greatest slice that is below `end`, or -1.
+  int find_slice_before(int end) const {
+    for (int last = end - 1; last >= 0; last = last / 64 * 64 - 1) {
+      const uint64_t word = words_[last / 64] << (63 - last % 64);
+      if (word != 0) return last - std::countl_zero(word);
+    }
+    return -1;
+  }
+  // Calls `visit(slice)` in ascending order.
+  template <typename Visitor>
+  void visit_slices(const Visitor& visit) const {
+    for (int first = 0; first < kSliceCount; first += 64) {
+      for (uint64_t word = words_[first / 64]; word != 0; word &= word - 1)
+        visit(first + std::countr_zero(word));
+    }
+  }
   // Each slice's bit moves to the next slice.
   SliceMask shift_up() const {
     SliceMask result;

@@ -36,6 +36,35 @@ SliceMasks round_usable_ranges(const PlanningProblem& problem, const RangesByCon
   return round_ranges(ranges);
 }
 
+// Divides the ids below `count` into one interval per thread, and calls `visit(part, begin, end)`.
+template <typename Visitor>
+void visit_id_intervals(const ThreadOptions& threads, size_t count, const Visitor& visit) {
+  run_pooled_tasks(threads.thread_count, threads, [&](size_t part, size_t) {
+    visit(part, count * part / threads.thread_count, count * (part + 1) / threads.thread_count);
+  });
+}
+
+// For each slice of `selected`, its owners without the frozen routers, ascending.
+std::vector<Pattern> list_slice_owners(const PlanningProblem& problem, const SliceMasks& masks,
+                                       const SliceMask& selected) {
+  const ThreadOptions& threads = problem.graph.get_threads();
+  std::vector<std::vector<Pattern>> parts(threads.thread_count, std::vector<Pattern>(kSliceCount));
+  visit_id_intervals(threads, masks.size(), [&](size_t part, ContextId begin, ContextId end) {
+    for (ContextId id = begin; id < end; ++id) {
+      if (problem.get_mode(id) == RouterMode::kFrozen) continue;
+      (masks[id] & selected).visit_slices([&](int slice) { parts[part][slice].push_back(id); });
+    }
+  });
+  run_pooled_tasks(kSliceCount, threads, [&](size_t slice, size_t) {
+    Pattern& owners = parts[0][slice];
+    for (std::vector<Pattern>& part : std::span(parts).subspan(1)) {
+      const Pattern ids = std::move(part[slice]);
+      owners.insert(owners.end(), ids.begin(), ids.end());
+    }
+  });
+  return std::move(parts[0]);
+}
+
 RangesByContext add_spare_ranges(const PlanningProblem& problem, const RangesByContext& start,
                                  RangesByContext ranges) {
   const ContextGraph& graph = problem.graph;
@@ -91,14 +120,7 @@ void SliceSearch::start_workers(const ConflictGraph& conflicts) {
     shared_.blocked_masks.resize(masks_.size());
     for (const ContextId other : conflicts[id]) shared_.blocked_masks[other] |= masks_[id];
   }
-  std::vector<Pattern> owners(kSliceCount);
-  for (ContextId id = 0; id < masks_.size(); ++id) {
-    if (problem_.get_mode(id) == RouterMode::kFrozen) continue;
-    const SliceMask mask = masks_[id] & run_starts;
-    for (int slice = mask.find_slice(0); slice < kSliceCount; slice = mask.find_slice(slice + 1)) {
-      owners[slice].push_back(id);
-    }
-  }
+  std::vector<Pattern> owners = list_slice_owners(problem_, masks_, run_starts);
   for (int begin = 0; begin < kSliceCount; begin = shared_.runs.back().end) {
     shared_.runs.push_back({begin, run_starts.find_slice(begin + 1),
                             start_cut_mask_.has_slice(begin),
@@ -120,13 +142,16 @@ void SliceSearch::split_runs(int max_length) {
   shared_.runs = std::move(runs);
 }
 
+bool SliceSearch::prepare_sweeps() {
+  if (!workers_.empty()) return true;
+  const ConflictGraph* conflicts = routes_.get_conflicts({});
+  if (conflicts != nullptr) start_workers(*conflicts);
+  return conflicts != nullptr;
+}
+
 double SliceSearch::run_sweep(const SweepOptions& options, const DeadlineCheck& is_expired) {
   if (is_expired && is_expired()) return 0;
-  if (workers_.empty()) {
-    const ConflictGraph* conflicts = routes_.get_conflicts({});
-    if (conflicts == nullptr) return 0;
-    start_workers(*conflicts);
-  }
+  if (!prepare_sweeps()) return 0;
   split_runs(options.max_run_length);
   const size_t run_count = shared_.runs.size();
   const size_t batch_size = std::clamp<size_t>(run_count / kWorkerCount, 1, kMaxRunsPerSubgraph);
@@ -160,13 +185,22 @@ double SliceSearch::run_sweep(const SweepOptions& options, const DeadlineCheck& 
 SliceMasks SliceSearch::compute_masks() const {
   SliceMasks masks = masks_;
   if (shared_.runs.empty()) return masks;
-  for (ContextId id = 0; id < masks.size(); ++id) {
-    if (problem_.get_mode(id) != RouterMode::kFrozen) masks[id] = SliceMask();
-  }
-  for (const SliceRun& run : shared_.runs) {
-    const SliceMask mask = SliceMask::make_interval(run.begin, run.end);
-    for (const ContextId id : *run.owners) masks[id] |= mask;
-  }
+  constexpr size_t kChunkSize = 8192;  // Its masks fit into a core's cache.
+  const size_t chunk_count = (masks.size() + kChunkSize - 1) / kChunkSize;
+  run_pooled_tasks(chunk_count, problem_.graph.get_threads(), [&](size_t chunk, size_t) {
+    const size_t begin = chunk * kChunkSize;
+    const size_t end = std::min(masks.size(), begin + kChunkSize);
+    for (ContextId id = begin; id < end; ++id) {
+      if (problem_.get_mode(id) != RouterMode::kFrozen) masks[id] = SliceMask();
+    }
+    for (const SliceRun& run : shared_.runs) {
+      const SliceMask mask = SliceMask::make_interval(run.begin, run.end);
+      for (auto id = std::ranges::lower_bound(*run.owners, begin);
+           id != run.owners->end() && *id < end; ++id) {
+        masks[*id] |= mask;
+      }
+    }
+  });
   return masks;
 }
 
@@ -197,13 +231,27 @@ RangesByContext SliceSearch::build_ranges_within_budgets(double path_scale) cons
 
 RangesByContext search_slices(const ControlObjective& objective, RouteCache& routes,
                               const RangesByContext& start, uint32_t seed,
-                              const DeadlineCheck& is_expired) {
-  const bool has_time = !is_expired || !is_expired();
+                              const StageTimer& start_stage, const DeadlineCheck& is_preempted) {
+  const auto should_stop = [&] { return is_preempted && is_preempted(); };
+  routes.get_conflicts(is_preempted);
+  if (should_stop()) return {};
   SliceSearch search(objective, routes, start, seed);
-  has_time ? search.fill_all_gaps() : search.fill_new_gaps(start);
+  if (should_stop()) return {};
+  search.fill_all_gaps();
+  if (should_stop()) return {};
+  search.prepare_sweeps();
+  const DeadlineCheck is_expired = start_stage();
   for (int sweep = 0; sweep < kMaxSweepCount; ++sweep) {
     if (search.run_sweep(kControlSweep, is_expired) <= kMinSweepGain) break;
   }
+  if (should_stop()) return {};
+  return add_spare_ranges(objective.get_problem(), start, search.build_ranges());
+}
+
+RangesByContext repair_slices(const ControlObjective& objective, RouteCache& routes,
+                              const RangesByContext& start) {
+  SliceSearch search(objective, routes, start, /*seed=*/0);
+  search.fill_new_gaps(start);
   return add_spare_ranges(objective.get_problem(), start, search.build_ranges());
 }
 

@@ -28,6 +28,8 @@ class SliceSearch {
   void fill_all_gaps();
   void fill_new_gaps(const RangesByContext& start);
 
+  // Does the work that precedes the first sweep. Returns false if no sweep is possible.
+  bool prepare_sweeps();
   // Visits each slice once, unless it expires. Returns the gain, as a share of all flows.
   double run_sweep(const SweepOptions& options, const DeadlineCheck& is_expired);
 
@@ -52,10 +54,15 @@ class SliceSearch {
   std::vector<std::unique_ptr<SliceWorker>> workers_;
 };
 
-// Improves `start` for the control objective until the gains are small. If `is_expired` holds from
-// the beginning, it changes only what removes the overlaps and fills the resulting gaps.
+// Improves `start` for the control objective until the gains are small. The time limit is that of
+// the sweeps, because their preparation alone can take as long. Returns nothing once
+// `is_preempted` holds, which may be empty.
 RangesByContext search_slices(const ControlObjective& objective, RouteCache& routes,
                               const RangesByContext& start, uint32_t seed,
-                              const DeadlineCheck& is_expired);
+                              const StageTimer& start_stage, const DeadlineCheck& is_preempted);
+
+// Changes only what removes the overlaps of `start` and fills the resulting gaps.
+RangesByContext repair_slices(const ControlObjective& objective, RouteCache& routes,
+                              const RangesByContext& start);
 
 }  // namespace flowstitch::controller

@@ -27,27 +27,34 @@ TrafficMatrix::TrafficMatrix(size_t router_count, std::span<const Demand> prior)
 }
 
 // One round of iterative proportional fitting.
-void TrafficMatrix::scale_to_totals(const RouterTotals& totals, std::vector<float>& matrix) const {
+void TrafficMatrix::scale_to_totals(const ContextGraph& graph, const RouterTotals& totals,
+                                    std::vector<float>& matrix) const {
   const auto divide_counts = [](double total, double sum) {
     return static_cast<float>(sum > 0 ? total / sum : 0);
   };
-  std::vector<double> ingress_sums(router_count_);
-  for (size_t target = 0; target < router_count_; ++target) {
-    const std::span counts = std::span(matrix).subspan(target * router_count_, router_count_);
-    const float factor = divide_counts(totals.egress_counts[target],
-                                       std::accumulate(counts.begin(), counts.end(), 0.0));
-    for (size_t source = 0; source < router_count_; ++source) {
-      counts[source] *= factor;
-      ingress_sums[source] += counts[source];
+  const auto get_row = [&](size_t target) {
+    return std::span(matrix).subspan(target * router_count_, router_count_);
+  };
+  const size_t part_count = graph.get_path_groups().size();
+  std::vector<std::vector<double>> ingress_sums(part_count, std::vector<double>(router_count_));
+  run_pooled_tasks(part_count, graph.get_threads(), [&](size_t part, size_t) {
+    for (size_t target = part; target < router_count_; target += part_count) {
+      const std::span counts = get_row(target);
+      const float factor = divide_counts(totals.egress_counts[target],
+                                         std::accumulate(counts.begin(), counts.end(), 0.0));
+      for (size_t source = 0; source < router_count_; ++source) {
+        counts[source] *= factor;
+        ingress_sums[part][source] += counts[source];
+      }
     }
-  }
+  });
   std::vector<float> factors(router_count_);
-  std::ranges::transform(totals.ingress_counts, ingress_sums, factors.begin(), divide_counts);
-  for (size_t target = 0; target < router_count_; ++target) {
-    for (size_t source = 0; source < router_count_; ++source) {
-      matrix[target * router_count_ + source] *= factors[source];
-    }
-  }
+  std::ranges::transform(totals.ingress_counts,
+                         combine_parts(graph.get_threads(), std::move(ingress_sums), std::plus()),
+                         factors.begin(), divide_counts);
+  visit_routers(graph, [&](RouterId target) {
+    std::ranges::transform(get_row(target), factors, get_row(target).begin(), std::multiplies());
+  });
 }
 
 // Multiplies each pair by the geometric mean, over its paths, of measured to modelled load.
@@ -102,14 +109,14 @@ void TrafficMatrix::fit_loads(const ContextGraph& graph, std::span<const double>
         *counts, [](double count) { return count < kMinPriorCount; }, 0);
   }
   std::vector<float> scaled_prior = prior_counts_;
-  scale_to_totals(totals, scaled_prior);
-  for (size_t pair = 0; pair < flow_counts_.size(); ++pair) {
+  scale_to_totals(graph, totals, scaled_prior);
+  visit_indexes(graph.get_threads(), flow_counts_.size(), [&](size_t pair) {
     flow_counts_[pair] += kPriorWeight * (scaled_prior[pair] - flow_counts_[pair]);
-  }
-  scale_to_totals(totals, flow_counts_);
+  });
+  scale_to_totals(graph, totals, flow_counts_);
   for (int iteration = 0; iteration < iteration_count; ++iteration) {
     scale_to_loads(graph, measured_counts);
-    scale_to_totals(totals, flow_counts_);
+    scale_to_totals(graph, totals, flow_counts_);
   }
 }
 

@@ -30,7 +30,8 @@ class TrafficMatrix {
     std::vector<double> egress_counts;
   };
 
-  void scale_to_totals(const RouterTotals& totals, std::vector<float>& matrix) const;
+  void scale_to_totals(const ContextGraph& graph, const RouterTotals& totals,
+                       std::vector<float>& matrix) const;
   void scale_to_loads(const ContextGraph& graph, std::span<const double> measured_counts);
 
   size_t router_count_;
