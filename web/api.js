@@ -89,13 +89,15 @@ export async function fetchJson(route, parameters, options) {
 }
 
 /**
- * The bills, and the epochs that the collector selected for them.
+ * The rows of a route, and the epochs that the collector selected for them.
+ * @template {'billing'|'totals'} Route
+ * @param {Route} route
  * @param {TextRecord} parameters
  * @param {AbortSignal} [signal]
- * @returns {Promise<Statement>}
+ * @returns {Promise<{period: EpochRange, rows: Responses[Route]}>}
  */
-export async function fetchBills(parameters, signal) {
-  const response = await sendRequest('billing', parameters, {signal});
+export async function fetchRows(route, parameters, signal) {
+  const response = await sendRequest(route, parameters, {signal});
   const [firstEpoch, epochCount, epochUs] = ['First-Epoch', 'Epoch-Count', 'Epoch-Us'].map(
       (name) => Number(response.headers.get(`Flowstitch-${name}`)));
   const period = {
@@ -104,7 +106,17 @@ export async function fetchBills(parameters, signal) {
     start_us: firstEpoch * epochUs,
     end_us: (firstEpoch + epochCount) * epochUs
   };
-  return {period, bills: await response.json().catch(throwConnectionError)};
+  return {period, rows: await response.json().catch(throwConnectionError)};
+}
+
+/**
+ * @param {TextRecord} parameters
+ * @param {AbortSignal} [signal]
+ * @returns {Promise<Statement>}
+ */
+export async function fetchBills(parameters, signal) {
+  const {period, rows} = await fetchRows('billing', parameters, signal);
+  return {period, bills: /** @type {Bill[]} */ (rows)};
 }
 
 /**

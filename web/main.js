@@ -1,5 +1,6 @@
 import {hasStatus, hasToken, HTTP_UNAUTHORIZED} from './api.js';
 import {initializeBillingView, refreshBillingView} from './billing_view.js';
+import {initializeCapacityView, refreshCapacityView} from './capacity_view.js';
 import {probeCollector, showConnectionBanner} from './connection.js';
 import {createStateLink} from './controls.js';
 import {discardStatus, initializeCoverageView, loadStatus, refreshCoverageView} from './coverage_view.js';
@@ -19,6 +20,7 @@ const VIEWS = [
   {name: 'live', label: 'Live', period: null, refresh: refreshLiveView},
   {name: 'search', label: 'Search', period: 'Last 5 minutes', refresh: refreshSearchView},
   {name: 'traffic', label: 'Traffic', period: 'Last 60 epochs', refresh: refreshTrafficView},
+  {name: 'capacity', label: 'Capacity', period: 'Last 365 days', refresh: refreshCapacityView},
   {name: 'billing', label: 'Billing', period: 'This month', refresh: refreshBillingView},
 ];
 
@@ -70,6 +72,7 @@ initializeSignIn(renderPage);
 initializePeriodForm();
 initializeCoverageView();
 initializeSearchForm();
+initializeCapacityView();
 initializeBillingView();
 for (const type of [STATE_EVENT, 'popstate']) window.addEventListener(type, renderPage);
 renderPage();

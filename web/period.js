@@ -21,6 +21,7 @@ function listPresets() {
     {label: 'Last 24 hours', from: '1d', to: ''},
     {label: 'Last 7 days', from: '7d', to: ''},
     {label: 'Last 15 days', from: '15d', to: ''},
+    {label: 'Last 90 days', from: '90d', to: ''},
     {label: 'Previous month', from: formatMonthStart(-1), to: formatMonthStart(0)},
   ];
 }

@@ -239,6 +239,30 @@ interface Top extends TimeRange {
   sources: TopList;
 }
 
+/** It has the key columns of its kind. Those of the remainder are `*`. */
+interface TotalsRow {
+  start: string;
+  source?: string;
+  target?: string;
+  router?: string;
+  port?: string;
+  direction?: string;
+  protocol?: number|string;
+  src_port?: number|string;
+  dst_port?: number|string;
+  src_prefix?: string;
+  dst_prefix?: string;
+  bytes: number;
+  mean_bps: number|null;
+  p95_bps: number|null;
+  peak_bps: number|null;
+  peak_start: string|null;
+  epoch_count: number;
+  incomplete_epoch_count: number;
+  is_estimate?: boolean;
+  min_coverage?: number;
+}
+
 interface Responses {
   'top': Top;
   'coverage': Period;
@@ -258,6 +282,7 @@ interface Responses {
   'records': SearchResult;
   'matrix': Demand[];
   'links': LinkLoad[];
+  'totals': TotalsRow[];
   'billing': Bill[]|BillingInterval[];
   'billing/periods': EpochRange[];
 }

@@ -23,6 +23,16 @@ void add_role_options(CLI::App& command, collector::CollectorNodeOptions& option
                   "Default: 90% of the file system")
       ->transform(CLI::AsSizeValue(/*kb_is_1000=*/true));
   command
+      .add_option("--five-minute-retention-days", maintenance.totals.day_counts[kFiveMinutes],
+                  "Age at which the five-minute totals are reduced to hourly ones")
+      ->check(CLI::Range(1, 10'000))
+      ->capture_default_str();
+  command
+      .add_option("--hourly-retention-days", maintenance.totals.day_counts[kHourly],
+                  "Age at which the hourly totals are deleted")
+      ->check(CLI::Range(1, 10'000))
+      ->capture_default_str();
+  command
       .add_option("--scrub-bytes-per-second", maintenance.scrub_bytes_per_second,
                   "Read rate of the daily verification of all stored data. "
                   "Default: what takes 12 hours, but at least 32 MiB")

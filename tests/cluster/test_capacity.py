@@ -60,3 +60,30 @@ def test_matrix_estimates_the_true_demands_and_plan_accepts_it(cluster, tmp_path
 def test_period_of_any_length_is_answered_unless_it_has_no_counters(cluster):
     cluster.run_client("matrix", "--epoch", cluster.first_epoch - 1000, expected_status=2)
     cluster.run_client("matrix", "--links", "--from=10d", expected_status=0)
+
+
+def test_totals_equal_the_loads_and_the_merged_flows(cluster):
+    period = {**get_period(cluster), "interval": "all"}
+    for kind, keys in (("links", ["source", "target"]), ("ports", ["router", "port", "direction"])):
+        rows = cluster.get_json("/v1/totals", 2, kind=kind, **period)
+        expected = cluster.get_json(f"/v1/{kind}", 1, **get_period(cluster))
+        assert list_bytes(rows, keys) == list_bytes(expected, keys)
+
+    epoch_seconds = cluster.description["epoch_us"] / 10**6
+    start = cluster.description["start_us"] // 10**6
+    options = [f"--from={start}", f"--to={start + 3 * epoch_seconds}", "--format=json"]
+    output = cluster.run_client("matrix", "--protocols", f"--interval={epoch_seconds}s", *options)
+    flows = list(cluster.read_dump("flows"))
+    assert list_bytes(json.loads(output), ["protocol"]) == list_bytes(flows, ["protocol"])
+    assert {row["incomplete_epoch_count"] for row in json.loads(output)} == {0}
+    ports = json.loads(cluster.run_client("matrix", "--dst-ports", "--limit=3", *options))
+    largest = list_bytes(flows, ["protocol", "dst_port"]).most_common(3)
+    assert list_bytes(ports[:3], ["protocol", "dst_port"]) == dict(largest)
+    assert sum(row["flows"] for row in ports) == len(flows)
+
+
+def list_bytes(rows, keys):
+    byte_counts = Counter()
+    for row in rows:
+        byte_counts[tuple(row[key] for key in keys)] += row["bytes"]
+    return +byte_counts

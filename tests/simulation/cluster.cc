@@ -136,10 +136,12 @@ Cluster::Cluster(uint64_t seed, InjectedBug bug, Profile profile)
 void Cluster::start_process(Host& host) {
   host.waiting_process = std::make_shared<Process>(network, host);
   start_clock(*this, *host.waiting_process, [this, &host] {
-    constexpr std::array kStarters{start_router, start_controller, start_collector, start_feed};
+    const std::array starters{
+        start_router, start_controller,
+        profile == Profile::kTotals ? start_collector_with_totals : start_collector, start_feed};
     host.disk.set_sync_failure(false);  // A collector that cannot sync refuses to start.
     host.process = std::move(host.waiting_process);
-    kStarters.at(static_cast<size_t>(host.id.role))(*this, *host.process);
+    starters.at(static_cast<size_t>(host.id.role))(*this, *host.process);
     if (profile == Profile::kLiveView && host.id.role == Role::kCollector) {
       start_live_view(*this, *host.process);
     }

@@ -68,6 +68,14 @@ struct Cluster {
   std::set<uint16_t> pending_full_reads;  // Collectors that are to merge and check the whole run.
   std::set<uint16_t> pending_pipeline_checks;  // Likewise for their derived data.
 
+  // The merged bytes of an epoch, by shard and epoch. Only for Profile::kTotals.
+  struct ObservedBytes {
+    uint64_t least = UINT64_MAX;
+    uint64_t greatest = 0;
+    bool is_required = false;  // It was stored while all of its step was retained.
+  };
+  std::map<std::pair<uint16_t, Epoch>, ObservedBytes> observed_bytes;
+
   Network network;  // Last, because the processes use the other members.
 };
 
@@ -78,6 +86,8 @@ void reset_wrong_time(Cluster& cluster);
 void start_router(Cluster& cluster, Process& process);
 void start_controller(Cluster& cluster, Process& process);
 void start_collector(Cluster& cluster, Process& process);
+// Also adds the saver of long-term totals, and a client of them.
+void start_collector_with_totals(Cluster& cluster, Process& process);
 // Adds the services of derived data to the collector in `process`.
 void start_pipeline(Cluster& cluster, Process& process, collector::ArrivalNotifier& arrivals);
 // Adds the compactor to the collector in `process`. It compacts the epochs before kCompactedEnd.

@@ -15,14 +15,14 @@ int main(int argument_count, char** arguments) {
                                                 {"live-view", Profile::kLiveView},
                                                 {"storage", Profile::kStorage},
                                                 {"compaction", Profile::kCompaction},
+                                                {"totals", Profile::kTotals},
                                                 {"clock-steps", Profile::kClockSteps}};
   const auto profile = profiles.find(argument_count == 4 ? arguments[3] : "basic");
   if (argument_count < 3 || argument_count > 4 || profile == profiles.end()) {
     fmt::print(stderr,
                "usage: simulate FIRST_SEED SEED_COUNT "
                "[basic|pipeline|long-outage|site-outage|router-stops|shard-outage|several-feeds|"
-               "floods|live-view|storage|compaction|clock-"
-               "steps]\n");
+               "floods|live-view|storage|compaction|totals|clock-steps]\n");
     return 2;
   }
   const uint64_t first_seed = std::stoull(arguments[1]);

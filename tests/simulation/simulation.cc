@@ -87,7 +87,7 @@ void run_scenario(Cluster& cluster) {
   if (!divergence.empty()) cluster.checker.add_violation(Property::kConvergence, divergence);
 
   for (const auto& [index, replica] : cluster.replicas) cluster.pending_full_reads.insert(index);
-  if (cluster.profile == Profile::kPipeline)
+  if (cluster.profile == Profile::kPipeline || cluster.profile == Profile::kTotals)
     cluster.pending_pipeline_checks = cluster.pending_full_reads;
   const int64_t deadline_us = cluster.timing.get_end_us(open_epoch + kMaxRecoveryEpochCount);
   while ((!cluster.pending_full_reads.empty() || !cluster.pending_pipeline_checks.empty()) &&

@@ -34,6 +34,8 @@ enum class Property {
   kAuditedRecords,    // It audits a flow as recorded only if it exports it.
   kLiveLowerBounds,   // The live view never has more packets than entered.
   kNamedLiveRouters,  // It names each router that has fewer.
+  kSavedTotals,       // The long-term totals have every epoch that was retained, with its records.
+  kBoundedTotals,     // They never have more bytes than the merged flows.
 };
 
 // Defects that a test injects around the production code, to show that each checker can fail.
@@ -72,6 +74,7 @@ enum class InjectedBug {
   kMisnamedFloods,       // They name other addresses.
   kMisdatedLiveReports,  // Reports of the live view name the next window.
   kHiddenLiveDrops,      // They deny capture drops.
+  kUnheldExpiry,         // Retention does not wait for the long-term totals.
 };
 
 enum class Profile {
@@ -87,6 +90,7 @@ enum class Profile {
   kStorage,       // Adds to kBasic: several shards, an added shard, retention limits and orderly
                   // restarts.
   kCompaction,    // Adds to kStorage: runs replace batches, with faults in each step of that.
+  kTotals,        // Adds to kStorage: the replicas save long-term totals.
   kClockSteps,    // Adds to kStorage: steps of up to 20 days on any set of nodes.
 };
 

@@ -86,6 +86,13 @@ TEST_F(SimulationTest, KeepsEveryPromiseWithShardsAndRetention) {
             {"deletion_by_age", "deletion_by_size", "fault_dead_replica"});
 }
 
+TEST_F(SimulationTest, TotalsOutliveTheFlowsUnderRandomFaults) {
+  constexpr Profile kProfile = Profile::kTotals;
+  run_seeds(kStorageSeedCount, kProfile, {"expired_totals", "retained_totals", "deletion_by_age"});
+  EXPECT_TRUE(is_detected(InjectedBug::kUnheldExpiry, Property::kSavedTotals, kProfile));
+  EXPECT_TRUE(is_detected(InjectedBug::kWrongOverlays, Property::kBoundedTotals, kProfile));
+}
+
 TEST_F(SimulationTest, KeepsEveryPromiseWhileRunsReplaceBatches) {
   run_seeds(kCompactionSeedCount, Profile::kCompaction,
             {"replaced_segment", "superseded_run", "restored_epoch", "copied_run", "repaired_run",

@@ -31,6 +31,13 @@ TableFormat parse_table_format(const ApiRequest& request) {
   throw InputError("format '{}' must be json, csv or table", format);
 }
 
+std::map<std::string, std::string> make_period_headers(const EpochRange& range,
+                                                       const Timing& timing) {
+  return {{"Flowstitch-First-Epoch", std::to_string(range.first)},
+          {"Flowstitch-Epoch-Count", std::to_string(range.get_epoch_count())},
+          {"Flowstitch-Epoch-Us", std::to_string(timing.epoch_us)}};
+}
+
 TableWriter::TableWriter(std::vector<std::string> columns, TableFormat format)
     : columns_(std::move(columns)), format_(format), alignments_(columns_.size(), '<') {
   if (format_ == TableFormat::kJson) return;

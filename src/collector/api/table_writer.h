@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/api/route.h"
+#include "common/api/time_range.h"
 #include "common/formats/text_table.h"
 
 namespace flowstitch::collector {
@@ -16,6 +17,10 @@ enum class TableFormat { kJson, kCsv, kText };
 ApiRoute add_table_formats(ApiRoute route);
 // Reads the parameter `format`. Throws InputError.
 TableFormat parse_table_format(const ApiRequest& request);
+
+// The response headers that name the epochs of its rows.
+std::map<std::string, std::string> make_period_headers(const EpochRange& range,
+                                                       const Timing& timing);
 
 class TableWriter {
  public:

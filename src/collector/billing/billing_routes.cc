@@ -75,10 +75,7 @@ ApiRoute make_statement_route(const ApiContext& context, BillingService& service
     const StatementRequest selection{resolve_period(request, service, timing, now_us),
                                      request.get_text("customer"), request.get_flag("intervals")};
     ApiResponse response = format_statements(service, selection, format, request.cancellation);
-    const EpochRange& range = selection.range;
-    response.headers = {{"Flowstitch-First-Epoch", std::to_string(range.first)},
-                        {"Flowstitch-Epoch-Count", std::to_string(range.get_epoch_count())},
-                        {"Flowstitch-Epoch-Us", std::to_string(timing.epoch_us)}};
+    response.headers = make_period_headers(selection.range, timing);
     return response;
   };
   return add_table_formats(

@@ -31,6 +31,21 @@ PairSum decode_pair_sum(std::string_view value) {
           cursor.get_remaining_size() > 0 ? static_cast<int64_t>(read_varint(cursor)) : 0};
 }
 
+struct SampledEpoch {
+  int64_t counted_us = 0;
+  double flow_count = 0;
+  std::vector<RouterId> silent_routers;
+};
+
+SampledEpoch decode_sampled_epoch(std::string_view value) {
+  ByteCursor cursor(value);
+  SampledEpoch epoch{static_cast<int64_t>(read_varint(cursor)), read_flow_estimate(cursor)};
+  while (cursor.get_remaining_size() > 0) {
+    epoch.silent_routers.push_back(static_cast<RouterId>(read_varint(cursor)));
+  }
+  return epoch;
+}
+
 void add_pair_sum(const PairSum& other, PairSum& sum) {
   sum.flow_count += other.flow_count;
   sum.sample_count += other.sample_count;
@@ -78,20 +93,33 @@ void combine_pair_values(std::span<const std::string_view> values, std::string& 
   append_pair_sum(sum, output);
 }
 
+void EpochPairs::add_entry(const SortKey& key, std::string_view value) {
+  if (get_traffic_table(key) == TrafficTable::kSampledEpochs) {
+    SampledEpoch epoch = decode_sampled_epoch(value);
+    is_sampled_ = true;
+    flow_count_ = epoch.flow_count;
+    silent_routers_ = std::move(epoch.silent_routers);
+  } else if (get_traffic_table(key) == TrafficTable::kPairs) {
+    pairs_.emplace_back(get_traffic_id(key), decode_pair_sum(value).flow_count);
+    interior_flow_count_ += pairs_.back().second;
+  }
+}
+
+std::vector<std::pair<uint32_t, double>> EpochPairs::list_flow_counts() const {
+  auto pairs = pairs_;
+  for (auto& [pair, flow_count] : pairs) flow_count *= flow_count_ / interior_flow_count_;
+  return pairs;
+}
+
 void TrafficMatrix::add_entry(const SortKey& key, std::string_view value) {
   const uint64_t id = get_traffic_id(key);
   if (get_traffic_table(key) == TrafficTable::kSampledEpochs) {
-    ByteCursor cursor(value);
-    const auto counted_us = static_cast<int64_t>(read_varint(cursor));
+    auto [counted_us, flow_count, silent_routers] = decode_sampled_epoch(value);
     counted_us_ += counted_us;
-    flow_count_ += read_flow_estimate(cursor);
-    std::vector<RouterId> silent_routers;
-    while (cursor.get_remaining_size() > 0) {
-      const uint64_t router = read_varint(cursor);
-      if (router < deployment_.routers.size() && deployment_.routers[router].is_active(id)) {
-        silent_routers.push_back(static_cast<RouterId>(router));
-      }
-    }
+    flow_count_ += flow_count;
+    std::erase_if(silent_routers, [&](RouterId router) {
+      return router >= deployment_.routers.size() || !deployment_.routers[router].is_active(id);
+    });
     SilentEpochs& silent = silent_epochs_[silent_routers];
     silent.counted_us += counted_us;
     ++silent.epoch_count;

@@ -34,6 +34,25 @@ void list_matrix_entries(Epoch epoch, std::span<const AuditFlow> flows,
 // See IndexKind::combine_values. For kPairs.
 void combine_pair_values(std::span<const std::string_view> values, std::string& output);
 
+// The entries of one epoch, without the memory for every possible pair.
+class EpochPairs {
+ public:
+  // In key order.
+  void add_entry(const SortKey& key, std::string_view value);
+
+  bool is_sampled() const { return is_sampled_; }
+  const std::vector<RouterId>& get_silent_routers() const { return silent_routers_; }  // Ascending.
+  // By pack_hops. Flows of unknown pairs are divided among the others in proportion.
+  std::vector<std::pair<uint32_t, double>> list_flow_counts() const;
+
+ private:
+  bool is_sampled_ = false;
+  std::vector<RouterId> silent_routers_;
+  double flow_count_ = 0;
+  double interior_flow_count_ = 0;
+  std::vector<std::pair<uint32_t, double>> pairs_;
+};
+
 // Estimates the flows per epoch between ingress and egress routers, from entries in any order.
 class TrafficMatrix {
  public:

@@ -21,6 +21,7 @@
 #include "collector/query/query_routes.h"
 #include "collector/query/route_rollup.h"
 #include "collector/top/top_routes.h"
+#include "collector/totals/totals_service.h"
 #include "common/api/openapi.h"
 #include "common/base/parallel.h"
 
@@ -98,6 +99,10 @@ class CollectorApi final : public ApiServices {
         periods_(reports_, summaries_, store_,
                  std::bind_front(fetch_peer_summaries, std::cref(context_))),
         billing_(context_, coverage_, merge_service_),
+        totals_(context_, merge_service_, periods_, environment.expiry_hold,
+                [get_health = environment.get_replica_health] {
+                  return get_health().are_peers_upgraded;
+                }),
         misdated_queries_(context_, environment.misdated_store),
         routes_(make_routes(environment)) {
     merge_service_.set_merge_handler([record_phase = environment.record_phase](Epoch epoch) {
@@ -113,6 +118,7 @@ class CollectorApi final : public ApiServices {
   void collect_metrics(Metrics& metrics) const override {
     coverage_steps_.collect_metrics(metrics);
     pipeline_.collect_metrics(metrics);
+    totals_.collect_metrics(metrics);
     collect_timeline_metrics(deployment_, timeline_, metrics);
   }
 
@@ -128,7 +134,7 @@ class CollectorApi final : public ApiServices {
                                retention_monitor_.make_poll_step(),
                                make_batch_check_step(context_, periods_, retention_monitor_),
                                billing_.make_totals_step()};
-    for (const auto& group : {coverage_steps_.make_steps(),
+    for (const auto& group : {coverage_steps_.make_steps(), totals_.make_steps(),
                               make_derived_file_steps(context_, merge_service_, is_settled)}) {
       steps.insert(steps.end(), group.begin(), group.end());
     }
@@ -165,6 +171,7 @@ class CollectorApi final : public ApiServices {
         misdated_queries_.take_flagged_requests(
             make_query_routes(context_, coverage_, merge_service_)),
         make_billing_routes(context_, billing_),
+        totals_.make_routes(),
         refuse_epochs_before_shard(context_, make_capacity_routes(context_),
                                    kDefaultCapacityEpochCount),
     };
@@ -192,6 +199,7 @@ class CollectorApi final : public ApiServices {
   ClusterCoverage coverage_{context_, periods_};
   CoverageSteps coverage_steps_{reports_, summaries_, periods_};
   BillingService billing_;
+  TotalsService totals_;
   MisdatedQueries misdated_queries_;
   ApiRoutes routes_;
   std::optional<PipelineThreads> pipeline_threads_;  // Last, because they use the other members.

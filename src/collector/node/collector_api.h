@@ -6,6 +6,7 @@
 #include "collector/api/status_routes.h"
 #include "collector/pipeline/arrival_notifier.h"
 #include "collector/pipeline/step.h"
+#include "collector/replication/expiry_hold.h"
 #include "collector/top/top_subscriber.h"
 #include "common/base/background_pause.h"
 #include "common/clock/clock_agreement.h"
@@ -29,6 +30,7 @@ struct ApiEnvironment {
   TopSubscriber& top_subscriber;
   std::function<void(Phase, Epoch, bool is_complete)> record_phase;  // Thread-safe. See PhaseTimer.
   BackgroundPause& close_pause;  // Of the steps that write runs and rollups.
+  ExpiryHold& expiry_hold;
 };
 
 // The routes of the HTTP API and the services behind them, for one revision of the deployment.

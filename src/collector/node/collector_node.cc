@@ -100,7 +100,9 @@ void run_collector(const CollectorNodeOptions& options) {
   check_stored_revision(disk, deployment.shard_seed);
   claim_data_directory(local_store, deployment.shard_seed, deployment.get_shard_layout(),
                        options.index / kReplicaCount);
-  const auto maintenance = resolve_maintenance_options(options, local_store.get_used_bytes());
+  ExpiryHold expiry_hold;
+  auto maintenance = resolve_maintenance_options(options, local_store.get_used_bytes());
+  maintenance.totals.hold = &expiry_hold;
   ClosePause close_pause(timing);
   const ArrivalNotifier::Subscription pause_subscription(
       arrivals, [&](Epoch epoch) { close_pause.handle_arrival(runtime.get_time_us(), epoch); });
@@ -161,7 +163,7 @@ void run_collector(const CollectorNodeOptions& options) {
       ApiEnvironment{options.index, runtime, dated_store, misdated_store, arrivals, versions,
                      revisions, std::bind_front(read_health, std::cref(replica), std::cref(disk)),
                      clock.get_agreement(), timeline, top_subscriber, record_phase,
-                     close_pause.get_pause()});
+                     close_pause.get_pause(), expiry_hold});
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     // The replica refuses reads once a shard that it lacks is in use, which protects the services.
     if (!api->apply_deployment(next)) return false;
