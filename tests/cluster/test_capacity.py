@@ -3,7 +3,7 @@ import math
 from collections import Counter
 from itertools import pairwise
 
-from cluster_support import run_flowstitch
+from cluster_support import run_flowstitch, wait_until
 
 
 def get_period(cluster):
@@ -87,3 +87,23 @@ def list_bytes(rows, keys):
     for row in rows:
         byte_counts[tuple(row[key] for key in keys)] += row["bytes"]
     return +byte_counts
+
+
+def test_matrix_in_bits_estimates_the_true_bytes(cluster):
+    expected = Counter()
+    for row in cluster.read_dump("truth"):
+        routers = [router for router in row["paths"][0] if router]
+        expected[routers[0], routers[-1]] += row["bytes"]
+
+    def read_complete_rows():
+        interval = f"{cluster.description['epoch_us'] / 10**6}s"
+        rows = cluster.get_json("/v1/totals", 1, interval=interval, **get_period(cluster))
+        return (
+            all(row["incomplete_epoch_count"] == 0 for row in rows if row["source"] != "*") and rows
+        )
+
+    rows = wait_until(read_complete_rows, 60)
+    assert all(row["is_estimate"] for row in rows)
+    actual = list_bytes(rows, ["source", "target"])
+    error = sum(abs(actual[pair] - expected[pair]) for pair in actual | expected)
+    assert error < 0.1 * expected.total()

@@ -1,5 +1,6 @@
 #include "tests/simulation/fiber_store.h"
 
+#include "collector/replication/matching_objects.h"
 #include "collector/replication/pinned_snapshot.h"
 
 namespace flowstitch::simulation {
@@ -44,6 +45,14 @@ std::vector<EpochSnapshotPointer> FiberStore::read_retained(Epoch first, Epoch l
     }
   }
   return snapshots;
+}
+
+std::vector<StoredObject> FiberStore::read_matching_objects(Epoch epoch, ObjectKind kind,
+                                                            const ObjectIdFilter& is_selected) {
+  const auto pinned = SnapshotScope::get_snapshot();
+  const auto result = pinned ? pinned->select_epochs(store_, epoch, epoch) : std::nullopt;
+  if (!result) read_from_replicas(epoch, epoch);
+  return collector::select_matching_objects(store_, result.value_or(result_), kind, is_selected);
 }
 
 std::shared_ptr<PinnedSnapshot> FiberStore::pin_epochs(Epoch first, Epoch last) {

@@ -16,6 +16,8 @@ class FiberStore final : public ObjectStore {
   std::vector<EpochDigest> list_local_epochs(Epoch first, Epoch last) override;
   EpochSnapshotPointer read_local(Epoch epoch) override;
   std::vector<EpochSnapshotPointer> read_retained(Epoch first, Epoch last) override;
+  std::vector<StoredObject> read_matching_objects(Epoch epoch, ObjectKind kind,
+                                                  const ObjectIdFilter& is_selected) override;
   std::shared_ptr<PinnedSnapshot> pin_epochs(Epoch first, Epoch last) override;
   void write_quorum(const StoredObject& object) override;
   void report_corruption(const ObjectId& id) override { store_.read_verified_object(id); }

@@ -95,10 +95,7 @@ void combine_pair_values(std::span<const std::string_view> values, std::string& 
 
 void EpochPairs::add_entry(const SortKey& key, std::string_view value) {
   if (get_traffic_table(key) == TrafficTable::kSampledEpochs) {
-    SampledEpoch epoch = decode_sampled_epoch(value);
-    is_sampled_ = true;
-    flow_count_ = epoch.flow_count;
-    silent_routers_ = std::move(epoch.silent_routers);
+    flow_count_ = decode_sampled_epoch(value).flow_count;
   } else if (get_traffic_table(key) == TrafficTable::kPairs) {
     pairs_.emplace_back(get_traffic_id(key), decode_pair_sum(value).flow_count);
     interior_flow_count_ += pairs_.back().second;

@@ -40,14 +40,10 @@ class EpochPairs {
   // In key order.
   void add_entry(const SortKey& key, std::string_view value);
 
-  bool is_sampled() const { return is_sampled_; }
-  const std::vector<RouterId>& get_silent_routers() const { return silent_routers_; }  // Ascending.
   // By pack_hops. Flows of unknown pairs are divided among the others in proportion.
   std::vector<std::pair<uint32_t, double>> list_flow_counts() const;
 
  private:
-  bool is_sampled_ = false;
-  std::vector<RouterId> silent_routers_;
   double flow_count_ = 0;
   double interior_flow_count_ = 0;
   std::vector<std::pair<uint32_t, double>> pairs_;

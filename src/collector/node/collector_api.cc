@@ -20,6 +20,7 @@
 #include "collector/node/route_tables.h"
 #include "collector/query/query_routes.h"
 #include "collector/query/route_rollup.h"
+#include "collector/samples/sample_directory.h"
 #include "collector/top/top_routes.h"
 #include "collector/totals/totals_service.h"
 #include "common/api/openapi.h"
@@ -65,6 +66,7 @@ std::vector<Step> make_derived_file_steps(const ApiContext& context, MergeServic
                         get_default_run_options()};
   auto builders = make_flow_index_builders(runs);
   builders.push_back(make_traffic_rollup_builder(context.deployment, context.store, read_snapshot));
+  builders.push_back(make_sample_directory_builder(context.store, runs.timing, read_snapshot));
   builders.push_back(make_route_rollup_builder(context, read_snapshot));
   return make_index_steps(context.store, runs.timing, is_settled, builders, runs);
 }

@@ -1,2 +1,3 @@
-add_module(MODULES collector/billing collector/capacity PACKAGES libxxhash absl_flat_hash_map
+add_module(MODULES collector/billing collector/capacity collector/samples
+           PACKAGES libxxhash absl_flat_hash_map
            TEST_MODULES router/measurement)

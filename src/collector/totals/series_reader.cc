@@ -10,6 +10,8 @@
 
 namespace flowstitch::collector {
 
+constexpr size_t kMaxCachedPairSumCount = 256;
+
 struct SeriesReader::DayPlan {
   EpochRange day;
   EpochDigest partition;  // Its digest is 0 if the day has no saved totals.
@@ -21,15 +23,29 @@ struct SeriesReader::DayPlan {
 
 pb::Totals SeriesReader::sum_range(const SeriesQuery& query, const PlannedRange& planned,
                                    int64_t step_us) const {
-  return summer_
-      .sum_epochs(planned.range, planned.epochs, step_us, SeriesTables().set(query.table),
-                  MissingRollups::kScan, query.cancellation)
-      .value_or(pb::Totals());
+  const auto sum_epochs = [&](const ThreadOptions& threads) {
+    return summer_
+        .sum_epochs(planned.range, planned.epochs, step_us, SeriesTables().set(query.table),
+                    MissingRollups::kScan, query.cancellation, threads)
+        .value_or(pb::Totals());
+  };
+  if (query.table != kPairSeries) return sum_epochs({});
+  const auto [first, last] = planned.range;
+  const PairSumKey key(step_us, first, last,
+                       hash_epoch_digests(read_epoch_identities(context_.store, first - 1,
+                                                                last + kSampleScanMargin)));
+  std::unique_lock lock(mutex_);
+  if (const auto entry = pair_sums_.find(key); entry != pair_sums_.end()) return entry->second;
+  lock.unlock();
+  pb::Totals totals = sum_epochs(threads_);
+  lock.lock();
+  if (pair_sums_.size() >= kMaxCachedPairSumCount) pair_sums_.clear();
+  return pair_sums_[key] = std::move(totals);
 }
 
 void SeriesReader::visit_epochs(const SeriesQuery& query, const DayVisitor& visitor) const {
   const SnapshotScope scope(
-      context_.pin_period({query.range.first, query.range.last + kLaterInputEpochCount}));
+      context_.pin_period({query.range.first, query.range.last + kSampleScanMargin}));
   const auto epochs = read_epoch_identities(context_.store, query.range.first, query.range.last);
   std::vector<pb::Totals> parts(epochs.size());
   run_tasks(epochs.size(), threads_, [&](size_t index, size_t /*thread_index*/) {
@@ -51,8 +67,7 @@ void SeriesReader::visit_days(const SeriesQuery& query, const DayVisitor& visito
                store.get_first_served_epoch()),
       std::min(get_step_epochs(timing_, step_us_, query.range.last).last, last_ended)};
   const auto saved_snapshot = store.pin_epochs(kFirstTotalsPartition, kFirstTimedEpoch - 1);
-  const auto input_snapshot =
-      context_.pin_period({served.first, served.last + kLaterInputEpochCount});
+  const auto input_snapshot = context_.pin_period({served.first, served.last + kSampleScanMargin});
   std::vector<EpochIdentity> epochs;
   if (served.get_epoch_count() > 0) {
     const SnapshotScope scope(input_snapshot);

@@ -59,6 +59,11 @@ class SeriesReader {
   const ThreadOptions threads_;
   const int64_t step_us_;
   const bool has_day_files_;
+
+  // Unsaved pairs need a join of the edge samples, and a request reads each step at least twice.
+  using PairSumKey = std::tuple<int64_t, Epoch, Epoch, uint64_t>;  // Step, range and inputs.
+  mutable std::mutex mutex_;
+  mutable std::map<PairSumKey, pb::Totals> pair_sums_;
 };
 
 }  // namespace flowstitch::collector

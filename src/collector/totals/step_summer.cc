@@ -4,6 +4,9 @@
 
 #include <algorithm>
 #include <cmath>
+#include <map>
+#include <mutex>
+#include <set>
 
 #include "collector/capacity/traffic_loads.h"
 #include "collector/capacity/traffic_matrix.h"
@@ -75,7 +78,10 @@ class StepSummer::Sums {
 
   // Both return false to wait for a rollup. `figures` is null without a report.
   bool add_counters(const EpochIdentity& identity) {
-    const bool has_pairs = is_selected_[kPairSeries] && context_.get_local_shard() == 0;
+    // Every shard has the manifests, so the one with the edge samples keeps the pairs.
+    const bool has_pairs =
+        is_selected_[kPairSeries] && get_sample_shard(context_.deployment.get_shard_layout(),
+                                                      identity.epoch) == context_.get_local_shard();
     if (!has_pairs && !is_selected_[kLinkSeries] && !is_selected_[kPortSeries]) return true;
     const TrafficTable last_table = has_pairs ? TrafficTable::kPairs : TrafficTable::kPorts;
     TrafficLoads loads;
@@ -95,7 +101,7 @@ class StepSummer::Sums {
     }
     if (is_selected_[kLinkSeries]) add_links(identity.epoch, loads, is_router_complete);
     if (is_selected_[kPortSeries]) add_ports(loads);
-    if (has_pairs) add_pairs(pairs);
+    if (has_pairs) add_pair_flows(identity.epoch, pairs, std::move(is_router_complete));
     return true;
   }
 
@@ -128,6 +134,32 @@ class StepSummer::Sums {
     return true;
   }
 
+  // For the epochs that add_counters has added.
+  void add_pair_bytes(const ThreadOptions& threads) {
+    if (pair_epochs_.empty()) return;
+    const std::vector<RouterId> routers = list_router_ids(context_.deployment.routers.size());
+    const SampleScan scan{SampleEnds::kBoth,
+                          pair_epochs_.begin()->first,
+                          pair_epochs_.rbegin()->first,
+                          routers,
+                          routers,
+                          threads,
+                          cancellation_};
+    scan_samples(context_.store, scan, [&](const SampleRows& rows, size_t /*thread_index*/) {
+      const auto entry = pair_epochs_.find(rows.epoch);
+      if (entry == pair_epochs_.end()) return;
+      PairEpoch& sums = entry->second;
+      const std::scoped_lock lock(sums.mutex);
+      for (const WeightedPacket& packet : rows.packets) {
+        Cell& cell = packet.egress_router == kNoRouter
+                         ? sums.without_egress
+                         : sums.cells[pack_hops(packet.ingress_router, packet.egress_router)];
+        cell.add_cell({packet.bytes, packet.packets, 0, 1});
+      }
+    });
+    for (const auto& [epoch, sums] : pair_epochs_) add_pairs(epoch, sums);
+  }
+
   void encode_tables(uint64_t epoch_count, pb::Totals& totals) {
     for (size_t table = 0; table < kSeriesTableCount; ++table) {
       if (!is_selected_[table]) continue;
@@ -140,6 +172,13 @@ class StepSummer::Sums {
   }
 
  private:
+  struct PairEpoch {
+    std::mutex mutex;
+    std::string is_router_complete;
+    absl::flat_hash_map<uint32_t, Cell> cells;  // By pack_hops.
+    Cell without_egress;
+  };
+
   bool visit_rollup(const IndexKind& kind, uint32_t min_version, const EpochIdentity& identity,
                     std::span<const SortKeyRange> ranges, const TrafficEntryHandler& add_entry) {
     const auto read_file = [&](const IndexFile& file, auto /*epochs*/, size_t /*thread_index*/) {
@@ -187,12 +226,47 @@ class StepSummer::Sums {
     }
   }
 
-  void add_pairs(const EpochPairs& pairs) {
-    const uint64_t is_incomplete = !pairs.is_sampled();
-    tables_[kPairSeries][""].incomplete_count += is_incomplete;
+  void add_pair_flows(Epoch epoch, const EpochPairs& pairs, std::string is_router_complete) {
+    PairEpoch& sums = pair_epochs_[epoch];
+    sums.is_router_complete = std::move(is_router_complete);
     for (const auto& [pair, flow_count] : pairs.list_flow_counts()) {
-      add_traffic(kPairSeries, make_number_key(pair, 4),
-                  {.flow_count = static_cast<uint64_t>(std::llround(flow_count))});
+      sums.cells[pair].flow_count = static_cast<uint64_t>(std::llround(flow_count));
+    }
+  }
+
+  // Reads only ids.
+  std::set<RouterId> list_sampled_routers(Epoch epoch) const {
+    std::set<RouterId> routers;
+    for (uint32_t sequence = 0; sequence <= kMaxSampleSequence; ++sequence) {
+      context_.store.read_matching_objects(epoch + sequence, ObjectKind::kEdgeSample,
+                                           [&](const ObjectId& id) {
+                                             if (id.sequence == sequence) routers.insert(id.source);
+                                             return false;
+                                           });
+    }
+    return routers;
+  }
+
+  // A pair is complete if both ends counted the whole epoch and have an edge sample.
+  void add_pairs(Epoch epoch, const PairEpoch& sums) {
+    const std::set<RouterId> sampled_routers = list_sampled_routers(epoch);
+    const auto is_sampled = [&](RouterId router) {
+      return router < sums.is_router_complete.size() && sums.is_router_complete[router] != 0 &&
+             sampled_routers.contains(router);
+    };
+    const std::vector<RouterConfig>& routers = context_.deployment.routers;
+    bool is_complete = true;
+    for (RouterId router = 0; router < routers.size(); ++router) {
+      is_complete &= is_sampled(router) || !routers[router].is_active(epoch) ||
+                     !routers[router].is_edge_in(epoch);
+    }
+    Cell& sum = tables_[kPairSeries][""];
+    sum.incomplete_count += !is_complete;
+    sum.add_cell(sums.without_egress);
+    for (auto [pair, cell] : sums.cells) {
+      cell.incomplete_count = static_cast<uint64_t>(is_complete) -
+                              (is_sampled(pair >> 16) && is_sampled(pair & UINT16_MAX));
+      add_traffic(kPairSeries, make_number_key(pair, 4), cell);
     }
   }
 
@@ -223,6 +297,7 @@ class StepSummer::Sums {
   const MissingRollups missing_;
   const std::stop_token& cancellation_;
   std::array<CellsByKey, kSeriesTableCount> tables_;
+  std::map<Epoch, PairEpoch> pair_epochs_;
   bool lacks_prefixes_ = false;  // The current table of an otherwise complete epoch is truncated.
 };
 
@@ -239,7 +314,8 @@ std::optional<pb::Totals> StepSummer::sum_epochs(const EpochRange& range,
                                                  std::span<const EpochIdentity> epochs,
                                                  int64_t step_us, SeriesTables tables,
                                                  MissingRollups missing,
-                                                 const std::stop_token& cancellation) const {
+                                                 const std::stop_token& cancellation,
+                                                 const ThreadOptions& threads) const {
   // Objects only accumulate, so coverage that is read before the flows holds for them.
   std::vector<EpochFigures> figures;
   if ((tables & kFlowTables).any()) {
@@ -255,6 +331,7 @@ std::optional<pb::Totals> StepSummer::sum_epochs(const EpochRange& range,
       return std::nullopt;
     }
   }
+  sums.add_pair_bytes(threads);
   if (range.first < context_.store.get_first_served_epoch()) {
     throw UnavailableError("epoch {} expired while its totals were computed; retry", range.first);
   }

@@ -8,6 +8,7 @@
 #include "collector/api/api_context.h"
 #include "collector/coverage/coverage_totals.h"
 #include "collector/merge/merge_service.h"
+#include "collector/samples/sample_scanner.h"
 #include "collector/totals/series.h"
 
 namespace flowstitch::collector {
@@ -21,10 +22,6 @@ inline size_t get_kept_series_count(SeriesTable table, size_t router_count) {
   if (table == kPairSeries) return std::max(kMinPairCount, kPairsPerRouter * router_count);
   return table > kProtocolSeries ? kKeptSeriesCount : INT32_MAX;
 }
-
-// An epoch's pairs need the edge samples of the next epoch, which are objects of the one after
-// that.
-inline constexpr Epoch kLaterInputEpochCount = 2;
 
 struct TotalsOptions {
   int64_t step_us = kFiveMinutesUs;  // It divides an hour.
@@ -61,7 +58,8 @@ class StepSummer {
   std::optional<pb::Totals> sum_epochs(const EpochRange& range,
                                        std::span<const EpochIdentity> epochs, int64_t step_us,
                                        SeriesTables tables, MissingRollups missing,
-                                       const std::stop_token& cancellation) const;
+                                       const std::stop_token& cancellation,
+                                       const ThreadOptions& threads = {}) const;
 
  private:
   class Sums;

@@ -122,8 +122,7 @@ uint64_t TotalsSaver::save_day(const EpochRange& day, Epoch open_epoch,
   const auto saved = store_.read_pieces(
       get_totals_partition(kFiveMinutes, timing_.get_start_us(day.first) / kDayUs));
   const int64_t version = std::max(context_.get_time_us(), saved->max_version + 1);
-  const SnapshotScope scope(
-      context_.pin_period({served.first, served.last + kLaterInputEpochCount}));
+  const SnapshotScope scope(context_.pin_period({served.first, served.last + kSampleScanMargin}));
   const auto epochs = read_epoch_identities(context_.store, served.first, served.last + 1);
   if (context_.store.get_first_served_epoch() > served.first) return epochs.size();
 

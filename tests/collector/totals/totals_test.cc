@@ -28,6 +28,29 @@ TEST_F(TotalsTest, RowsHaveSumsRatesPercentilesAndPeaks) {
   EXPECT_EQ(read_columns({"source", "target", "flows", "is_estimate"}, {}), "a,c,53.0,true\n");
 }
 
+TEST_F(TotalsTest, PairsHaveBytesFromTheEdgeSamplesEvenIfThoseAreLate) {
+  add_epochs(55, 70);
+  const auto add_samples = [&](Epoch offset) {
+    const Epoch epoch = kNewYear + offset;
+    const SampledPacket packet{.key = make_flow_key(offset), .length = 1500, .level = 5000};
+    for (const RouterId router : {0, 2}) {
+      EdgeSample sample;
+      sample[router == 0 ? SampleDirection::kEntering : SampleDirection::kLeaving].packets = {
+          packet};
+      shards_[get_sample_shard(2, epoch)].store.write_quorum(
+          {{epoch + 1, ObjectKind::kEdgeSample, router, 1, 1},
+           SharedBytes(encode_edge_sample(sample))});
+    }
+  };
+  for (Epoch offset = 55; offset < 64; ++offset) add_samples(offset);
+  save_totals();
+  const std::vector<std::string> columns = {"bytes", "sample_count", "incomplete_epoch_count"};
+  EXPECT_EQ(read_columns(columns, {{"interval", "5m"}}), "7500,5,0\n6000,4,1\n0,0,5\n");
+  add_samples(64);  // An object of the next step.
+  expire_epochs(67);
+  EXPECT_EQ(read_columns(columns, {{"interval", "5m"}}), "7500,5,0\n7500,5,0\n0,0,5\n");
+}
+
 TEST_F(TotalsTest, AnIntervalBelowFiveMinutesSumsRetainedEpochs) {
   add_epochs(0, 4);
   EXPECT_EQ(read_columns({"start", "bytes", "peak_bps"},
