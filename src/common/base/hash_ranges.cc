@@ -19,18 +19,6 @@ void join_sorted_ranges(HashRanges& ranges) {
   ranges.resize(kept_count);
 }
 
-HashRanges complement_ranges(const HashRanges& ranges) {
-  HashRanges complement;
-  complement.reserve(ranges.size() + 1);
-  uint64_t begin = 0;
-  for (const HashRange& range : ranges) {
-    if (begin < range.begin) complement.push_back({begin, range.begin});
-    begin = range.end;
-  }
-  complement.push_back({begin, UINT64_MAX});  // Ranges of epochs exceed the hash space.
-  return complement;
-}
-
 }  // namespace
 
 HashRanges normalize_ranges(HashRanges ranges) {
@@ -61,7 +49,18 @@ HashRanges intersect_ranges(const HashRanges& left, const HashRanges& right) {
 }
 
 HashRanges subtract_ranges(const HashRanges& left, const HashRanges& right) {
-  return intersect_ranges(left, complement_ranges(right));
+  HashRanges remainder;
+  auto first_removed = right.begin();
+  for (auto [begin, end] : left) {
+    while (first_removed != right.end() && first_removed->end <= begin) ++first_removed;
+    for (auto removed = first_removed; removed != right.end() && removed->begin < end; ++removed) {
+      if (begin < removed->begin) remainder.push_back({begin, removed->begin});
+      begin = std::max(begin, removed->end);
+    }
+    if (begin < end) remainder.push_back({begin, end});
+  }
+  join_sorted_ranges(remainder);
+  return remainder;
 }
 
 bool contains_hash(const HashRanges& ranges, uint32_t hash) {

@@ -33,10 +33,12 @@ std::string EpochFiles::get_batch_path(uint32_t sequence) const {
   return fmt::format("{}/batch-{}", directory_, sequence);
 }
 
-void EpochFiles::save_checkpoint(const pb::EpochCheckpoint& checkpoint) {
+void EpochFiles::save_checkpoint(const pb::EpochCheckpoint& checkpoint,
+                                 std::string_view further_fields) {
   if (!has_directory()) return;
   try {
-    write_file(get_checkpoint_path(), checkpoint.SerializeAsString(), kEpochFileMode);
+    write_file(get_checkpoint_path(), checkpoint.SerializeAsString().append(further_fields),
+               kEpochFileMode);
   } catch (const std::exception& error) {
     handle_write_error(error);
   }

@@ -26,7 +26,8 @@ class EpochFiles {
   std::string get_table_path() const { return has_directory() ? directory_ + "/table" : ""; }
   std::string get_meter_path() const { return has_directory() ? directory_ + "/meter" : ""; }
 
-  void save_checkpoint(const pb::EpochCheckpoint& checkpoint);
+  // `further_fields` is another serialized EpochCheckpoint, which the reader merges into it.
+  void save_checkpoint(const pb::EpochCheckpoint& checkpoint, std::string_view further_fields = {});
   // The result shares its memory with the file.
   SharedBytes save_batch(uint32_t sequence, std::string content);
   // Both throw Error.

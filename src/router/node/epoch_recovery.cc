@@ -54,6 +54,8 @@ EpochState load_epoch(const Timing& timing, const EpochFiles& files) {
   }
   const TableStatus& status = state.records->get_status();
   upgrade_manifest(manifest);
+  withdraw_evicted_ranges(decode_ranges(state.checkpoint.evicted_ranges()), manifest);
+  state.checkpoint.clear_evicted_ranges();
   end_claims_at(status.processed_us, *manifest.mutable_claims());
   end_periods_at(status.processed_us, *manifest.mutable_versions());
   end_periods_at(status.processed_us, *manifest.mutable_drops());

@@ -281,13 +281,23 @@ void Recorder::update_checkpoint() {
   sampler_.visit_contexts([&](uint32_t /*hops*/, const ContextTraffic& traffic) {
     observed_count += traffic.is_observed;
   });
-  const std::tuple state(claims_.get_revision(), manifest_.get_revision(), observed_count);
-  if (std::exchange(checkpoint_state_, state) == state) return;
+  const std::tuple state(claims_.get_revision(), claims_.get_eviction_count(),
+                         manifest_.get_revision(), observed_count);
+  const auto former_state = std::exchange(checkpoint_state_, state);
+  if (former_state == state) return;
+  // Encoding a core router's claims takes tens of milliseconds, so only a version repeats it.
+  if (!former_state || std::get<0>(*former_state) != claims_.get_revision()) {
+    pb::EpochCheckpoint fields;
+    claims_.write_claims(timing_.get_start_us(epoch_), timing_.get_end_us(epoch_),
+                         *fields.mutable_manifest());
+    *fields.mutable_assignment() = encode_assignment(assignment_);
+    checkpoint_claim_fields_ = fields.SerializeAsString();
+  }
   pb::EpochCheckpoint checkpoint =
-      make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, claims_, hash_key_.id));
-  *checkpoint.mutable_assignment() = encode_assignment(assignment_);
+      make_checkpoint(manifest_.describe_epoch(epoch_, sampler_, ClaimLedger(), hash_key_.id));
+  *checkpoint.mutable_evicted_ranges() = encode_ranges(claims_.get_evicted_ranges());
   if (key_changes_) *checkpoint.mutable_manifest()->mutable_key_changes() = *key_changes_;
-  files_.save_checkpoint(checkpoint);
+  files_.save_checkpoint(checkpoint, checkpoint_claim_fields_);
 }
 
 EpochState Recorder::finish_epoch() {

@@ -125,7 +125,8 @@ class Recorder {
   EpochFiles files_;
   // The revisions of the claims and the manifest, and the number of observed contexts, in the last
   // checkpoint.
-  std::optional<std::tuple<uint64_t, uint64_t, size_t>> checkpoint_state_;
+  std::optional<std::tuple<uint64_t, uint64_t, uint64_t, size_t>> checkpoint_state_;
+  std::string checkpoint_claim_fields_;  // Serialized: the claims and the assignment.
   std::optional<pb::KeyChanges> key_changes_;
   Epoch epoch_ = 0;
   bool is_standby_running_ = false;  // In the open epoch.

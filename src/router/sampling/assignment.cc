@@ -8,13 +8,6 @@
 namespace flowstitch::router {
 namespace {
 
-RangesByHops decode_ranges(const pb::RangeTable& table) {
-  RangesByHops result;
-  for (auto& [context, ranges] : decode_range_table(kNoRouter, table))
-    result[pack_hops(context.previous, context.next)] = normalize_ranges(std::move(ranges));
-  return result;
-}
-
 RouterVersionPointer decode_version(const pb::VersionRanges& message) {
   return std::make_shared<const RouterVersion>(RouterVersion{
       message.version(), message.cutover_us(), decode_ranges(message.ranges()),
@@ -140,22 +133,40 @@ pb::RangeTable encode_ranges(const RangesByHops& ranges_by_hops) {
   return encode_range_table(contexts);
 }
 
+RangesByHops decode_ranges(const pb::RangeTable& table) {
+  RangesByHops result;
+  for (auto& [context, ranges] : decode_range_table(kNoRouter, table))
+    result[pack_hops(context.previous, context.next)] = normalize_ranges(std::move(ranges));
+  return result;
+}
+
 RangesByHops subtract_context_ranges(const RangesByHops& left, const RangesByHops& right) {
   RangesByHops difference;
   for (const auto& [hops, ranges] : left) {
     const auto other = right.find(hops);
     HashRanges remainder = other == right.end() ? ranges : subtract_ranges(ranges, other->second);
-    if (!remainder.empty()) difference[hops] = std::move(remainder);
+    if (!remainder.empty()) difference.emplace_hint(difference.end(), hops, std::move(remainder));
   }
   return difference;
 }
 
 RangesByHops intersect_context_ranges(const RangesByHops& left, const RangesByHops& right) {
-  return subtract_context_ranges(left, subtract_context_ranges(left, right));
+  if (right.size() < left.size()) return intersect_context_ranges(right, left);
+  RangesByHops common;
+  for (const auto& [hops, ranges] : left) {
+    const auto other = right.find(hops);
+    if (other == right.end()) continue;
+    HashRanges overlap = intersect_ranges(ranges, other->second);
+    if (!overlap.empty()) common.emplace_hint(common.end(), hops, std::move(overlap));
+  }
+  return common;
 }
 
 void add_context_ranges(const RangesByHops& addition, RangesByHops& total) {
-  for (const auto& [hops, ranges] : addition) total[hops] = unite_ranges(total[hops], ranges);
+  for (const auto& [hops, ranges] : addition) {
+    HashRanges& united = total[hops];
+    if (united != ranges) united = unite_ranges(united, ranges);
+  }
 }
 
 }  // namespace flowstitch::router

@@ -72,6 +72,7 @@ RouterAssignment omit_boundary_versions(RouterAssignment assignment, int64_t bou
 pb::Assignment encode_assignment(const RouterAssignment& assignment);
 pb::HashKeySchedule encode_hash_keys(const RouterAssignment& assignment);
 pb::RangeTable encode_ranges(const RangesByHops& ranges_by_hops);
+RangesByHops decode_ranges(const pb::RangeTable& table);
 
 // For each context, the ranges that it has in `left` and not in `right`. Omits empty results.
 RangesByHops subtract_context_ranges(const RangesByHops& left, const RangesByHops& right);

@@ -29,14 +29,18 @@ void append_claims(const HashRanges& ranges, Claim claim, std::vector<Claim>& cl
 // Sets the retained share of `ranges` to 0 for the time before `end_us`.
 void withdraw_claims(const RangesByHops& ranges, int64_t end_us, std::vector<Claim>& claims) {
   if (ranges.empty()) return;
+  HashRanges whole(1);
   for (const Claim& claim : std::exchange(claims, {})) {
     const auto entry = ranges.find(claim.hops);
-    if (entry == ranges.end() || claim.begin_us >= end_us) {
+    whole.front() = claim.range;
+    const HashRanges evicted = entry == ranges.end() || claim.begin_us >= end_us
+                                   ? HashRanges()
+                                   : intersect_ranges(whole, entry->second);
+    if (evicted.empty()) {
       claims.push_back(claim);
       continue;
     }
-    append_claims(subtract_ranges({claim.range}, entry->second), claim, claims);
-    const HashRanges evicted = intersect_ranges({claim.range}, entry->second);
+    append_claims(subtract_ranges(whole, evicted), claim, claims);
     Claim earlier = claim;
     Claim later = claim;
     earlier.end_us = later.begin_us = std::min(claim.end_us, end_us);
@@ -95,13 +99,20 @@ void ClaimLedger::add_claim(const RouterVersionPointer& version, int64_t now_us)
     evicted_ranges_ = subtract_context_ranges(evicted_ranges_, regained);
     if (!regained.empty()) ended_evictions_.push_back({std::move(regained), now_us});
   }
+  if (!claims_.empty()) {
+    claims_.back().lost_ranges =
+        subtract_context_ranges(claims_.back().version->ranges, version->ranges);
+  }
   claims_.push_back({version, now_us});
 }
 
+// No revoked claim follows an admitting one, and an ended one has only ranges of a later claim.
 RangesByHops ClaimLedger::unite_admitting_ranges() const {
   RangesByHops ranges;
+  bool has_admitting_claim = false;
   for (const RouterClaim& claim : claims_) {
-    if (claim.state <= ClaimState::kOptional) add_context_ranges(claim.version->ranges, ranges);
+    has_admitting_claim |= claim.state <= ClaimState::kOptional;
+    if (has_admitting_claim) add_context_ranges(get_last_held_ranges(claim), ranges);
   }
   return ranges;
 }
@@ -180,7 +191,7 @@ bool ClaimLedger::revoke_optional_claims(bool keeps_as_standby) {
 void ClaimLedger::evict_ranges(const RangesByHops& ranges) {
   add_context_ranges(ranges, evicted_ranges_);
   held_ranges_ = subtract_context_ranges(held_ranges_, ranges);
-  ++revision_;
+  ++eviction_count_;
 }
 
 void ClaimLedger::end_all_claims(int64_t time_us) {
@@ -207,7 +218,8 @@ void ClaimLedger::start_next_epoch() {
 std::vector<ReceivedVersion> ClaimLedger::list_versions() const {
   std::vector<ReceivedVersion> versions;
   versions.reserve(claims_.size());
-  for (const RouterClaim& claim : claims_) versions.push_back({claim.version, claim.begin_us});
+  for (const RouterClaim& claim : claims_)
+    versions.push_back({claim.version, claim.begin_us, &claim.lost_ranges});
   return versions;
 }
 
@@ -249,7 +261,7 @@ std::vector<EffectiveClaim> ClaimLedger::list_effective_claims() const {
   std::vector<EffectiveClaim> large_flow_claims = list_large_flow_claims(newer_ranges);
   for (auto claim = claims_.rbegin(); claim != claims_.rend(); ++claim) {
     if (claim->state == ClaimState::kEnded) continue;
-    const RangesByHops ranges = subtract_context_ranges(claim->version->ranges, newer_ranges);
+    const RangesByHops ranges = subtract_context_ranges(get_last_held_ranges(*claim), newer_ranges);
     add_context_ranges(ranges, newer_ranges);
     const auto append_claim = [&](RangesByHops part, bool is_evicted) {
       results.push_back({claim->version->number, std::move(part), claim->version->next_key_version,
@@ -298,6 +310,16 @@ void ClaimLedger::write_claims(int64_t epoch_start_us, int64_t epoch_end_us,
   results.insert(results.end(), inherited_claims_.begin(), inherited_claims_.end());
   *manifest.mutable_claims() = encode_claim_table(normalize_claims(std::move(results)));
   manifest.set_recording_since_us(recording_since_us_);
+}
+
+void withdraw_evicted_ranges(const RangesByHops& ranges, pb::Manifest& manifest) {
+  std::vector<Claim> own_claims;
+  std::vector<Claim> claims;  // Inherited ones first, whose records were not evicted.
+  for (const Claim& claim : decode_claim_table(manifest.claims()))
+    (claim.end_us > manifest.recording_since_us() ? own_claims : claims).push_back(claim);
+  withdraw_claims(ranges, INT64_MAX, own_claims);
+  claims.insert(claims.end(), own_claims.begin(), own_claims.end());
+  *manifest.mutable_claims() = encode_claim_table(normalize_claims(std::move(claims)));
 }
 
 }  // namespace flowstitch::router

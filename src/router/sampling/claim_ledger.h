@@ -34,6 +34,9 @@ struct RouterClaim {
   int64_t begin_us = 0;
   int64_t deactivation_us = INT64_MAX;  // From this time on, the claim is redundant.
   ClaimState state = ClaimState::kActive;
+  // The version's ranges that the next claim lacks. Most versions change few of a core router's
+  // thousands of contexts, so work on all claims reads only these and the newest version.
+  RangesByHops lost_ranges;
 
   int64_t get_end_us() const {
     return state <= ClaimState::kOptional ? INT64_MAX : deactivation_us;
@@ -86,8 +89,10 @@ class ClaimLedger {
   // Keeps only the active claims, without evictions and standby ranges.
   void start_next_epoch();
 
-  // Rises with every change.
+  // Rises with every change of what write_claims writes, except for evictions.
   uint64_t get_revision() const { return revision_; }
+  uint64_t get_eviction_count() const { return eviction_count_; }
+  const RangesByHops& get_evicted_ranges() const { return evicted_ranges_; }
   // For the choice of ranges to evict. Ascending, without the inherited claims.
   std::vector<ReceivedVersion> list_versions() const;
 
@@ -118,6 +123,10 @@ class ClaimLedger {
   };
 
   void add_claim(const RouterVersionPointer& version, int64_t now_us);
+  // Omits ranges that the next claim has too.
+  const RangesByHops& get_last_held_ranges(const RouterClaim& claim) const {
+    return &claim == &claims_.back() ? claim.version->ranges : claim.lost_ranges;
+  }
   // The ranges of the active and the optional claims.
   RangesByHops unite_admitting_ranges() const;
   std::vector<EffectiveClaim> list_large_flow_claims(RangesByHops& taken_ranges) const;
@@ -134,6 +143,10 @@ class ClaimLedger {
   int64_t last_deactivation_us_ = 0;
   int64_t recording_since_us_ = 0;
   uint64_t revision_ = 0;
+  uint64_t eviction_count_ = 0;
 };
+
+// Adds evictions that followed write_claims to its `manifest`.
+void withdraw_evicted_ranges(const RangesByHops& ranges, pb::Manifest& manifest);
 
 }  // namespace flowstitch::router

@@ -23,9 +23,11 @@ constexpr size_t kLastingOverloadEpochCount = 2;
 // tables give up the same hash as late as possible.
 enum class HashSpaceEnd { kTop, kBottom };
 
-RangesByHops unite_version_ranges(std::span<const ReceivedVersion> versions) {
+// The ranges of `versions` that the last of them lacks, and some that it has regained.
+RangesByHops unite_lost_ranges(std::span<const ReceivedVersion> versions) {
   RangesByHops ranges;
-  for (const ReceivedVersion& entry : versions) add_context_ranges(entry.version->ranges, ranges);
+  for (const ReceivedVersion& entry : versions.first(versions.size() - 1))
+    add_context_ranges(*entry.lost_ranges, ranges);
   return ranges;
 }
 
@@ -36,8 +38,7 @@ class RangeEvictionSearch {
       : now_us_(now_us),
         versions_(versions),
         record_count_(record_count),
-        list_records_(list_records),
-        epoch_ranges_(unite_version_ranges(versions)) {}
+        list_records_(list_records) {}
 
   // The new owner of a range records each flow that has a packet after it received the version.
   // get_move_us(const ReceivedVersion&) estimates that time.
@@ -45,18 +46,17 @@ class RangeEvictionSearch {
     size_t index = 0;
     while (index + 1 < versions_.size() && get_move_us(versions_[index + 1]) <= now_us_) ++index;
     const auto get_number = [](const ReceivedVersion& entry) { return entry.version->number; };
-    return find_outside(unite_version_ranges(versions_.subspan(index)), HashSpaceEnd::kTop,
-                        [&](const EvictableRecord& record) {
-                          const auto successor =
-                              std::ranges::upper_bound(versions_, record.version, {}, get_number);
-                          return successor != versions_.end() &&
-                                 record.last_us >= get_move_us(*successor);
-                        });
+    return find_in_ranges(
+        list_lost_ranges(index), HashSpaceEnd::kTop, [&](const EvictableRecord& record) {
+          const auto successor =
+              std::ranges::upper_bound(versions_, record.version, {}, get_number);
+          return successor != versions_.end() && record.last_us >= get_move_us(*successor);
+        });
   }
 
   std::optional<RangeEviction> find_farthest_lost_ranges() const {
     const RangesByHops& own_ranges = versions_.back().version->ranges;
-    const RangesByHops lost_ranges = subtract_context_ranges(epoch_ranges_, own_ranges);
+    const RangesByHops lost_ranges = list_lost_ranges(versions_.size() - 1);
     if (lost_ranges.empty()) return std::nullopt;
     const std::vector<EvictableRecord> records = list_records_(lost_ranges);
     if (records.size() <= record_count_ / kMinRangeEvictionDivisor) return std::nullopt;
@@ -77,14 +77,23 @@ class RangeEvictionSearch {
 
   // The former owner of a range records it until the epoch ends, unless its own table fills.
   std::optional<RangeEviction> find_in_gained_ranges() const {
-    return find_outside(versions_.front().version->ranges, HashSpaceEnd::kBottom,
-                        [](const EvictableRecord& /*record*/) { return true; });
+    const RangesByHops& first_ranges = versions_.front().version->ranges;
+    RangesByHops gained = subtract_context_ranges(versions_.back().version->ranges, first_ranges);
+    add_context_ranges(subtract_context_ranges(unite_lost_ranges(versions_), first_ranges), gained);
+    return find_in_ranges(gained, HashSpaceEnd::kBottom,
+                          [](const EvictableRecord& /*record*/) { return true; });
   }
 
  private:
-  std::optional<RangeEviction> find_outside(const RangesByHops& kept_ranges, HashSpaceEnd end,
-                                            const auto& is_duplicate) const {
-    const RangesByHops moved_ranges = subtract_context_ranges(epoch_ranges_, kept_ranges);
+  // The ranges that only the versions before `index` have.
+  RangesByHops list_lost_ranges(size_t index) const {
+    const RangesByHops lost = subtract_context_ranges(unite_lost_ranges(versions_.first(index + 1)),
+                                                      versions_.back().version->ranges);
+    return subtract_context_ranges(lost, unite_lost_ranges(versions_.subspan(index)));
+  }
+
+  std::optional<RangeEviction> find_in_ranges(const RangesByHops& moved_ranges, HashSpaceEnd end,
+                                              const auto& is_duplicate) const {
     if (moved_ranges.empty()) return std::nullopt;
     std::vector<EvictableRecord> records = list_records_(moved_ranges);
     std::erase_if(records, std::not_fn(is_duplicate));
@@ -114,7 +123,6 @@ class RangeEvictionSearch {
   std::span<const ReceivedVersion> versions_;
   size_t record_count_;
   const RangeEvictionPolicy::RecordLister& list_records_;
-  RangesByHops epoch_ranges_;
 };
 
 }  // namespace

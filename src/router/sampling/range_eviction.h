@@ -14,6 +14,7 @@ namespace flowstitch::router {
 struct ReceivedVersion {
   RouterVersionPointer version;
   int64_t receipt_us = 0;
+  const RangesByHops* lost_ranges = nullptr;  // Those that the next version lacks.
 };
 
 struct EvictableRecord {
