@@ -28,6 +28,7 @@ A link event got its version after 15 s in the median. By the report's estimate,
 4. What breaks first at the next target, and does the credits' window limit the upload over new connections and with a site cut off? Whether a replica copes with
    twice the records, and the leader with four times the pairs, needs the full flow scale: 24 collectors and 54 hosts of routers, for three epochs.
 5. What does a replica of the next target spend its CPU time on? One shard with an eighth of the flows gives it the same records and manifests, on 18 hosts.
+6. Does anything depend on routers sharing a host? 400 routers on 102 hosts of one core, with three collectors, answer that.
 
 ## The report and the controller redesigned
 

@@ -1,4 +1,4 @@
-"""Run the design target or the next one on several hosts. See "Several hosts" in docs/testbed.md.
+"""Run one of three sizes of network on several hosts. See "Several hosts" in docs/testbed.md.
 
 `prepare` writes the scenario and the plan of the run. `rehearse` runs every host of that plan on
 this machine, for which their names must be loopback addresses. `search` times the query command
@@ -36,11 +36,13 @@ class Target:
     max_budget: int
     link_changes_per_hour: int
     burst_link_change_count: int
+    packets_per_flow: int
 
 
 TARGETS = {
-    "design": Target(1000, 185_000_000, 150_000, 150_000, 960, 0),
-    "next": Target(2000, 650_000_000, 64_000, 4_000_000, 2000, 50),
+    "suvara": Target(400, 12_000_000, 150_000, 150_000, 300, 0, 8),
+    "design": Target(1000, 185_000_000, 150_000, 150_000, 960, 0, 2),
+    "next": Target(2000, 650_000_000, 64_000, 4_000_000, 2000, 50, 2),
 }
 
 
@@ -82,7 +84,7 @@ def prepare_directory(arguments: argparse.Namespace) -> None:
         "flows": round(target.flow_count * scale),
         "budget": round(target.min_budget * scale),
         "skew": arguments.skew,
-        "packets-per-flow": 2,
+        "packets-per-flow": target.packets_per_flow,
         "epochs": arguments.epochs,
         "epoch-seconds": arguments.epoch_seconds,
         "link-changes": round(duration_hours * target.link_changes_per_hour),

@@ -109,10 +109,9 @@ void ClaimLedger::add_claim(const RouterVersionPointer& version, int64_t now_us)
 // No revoked claim follows an admitting one, and an ended one has only ranges of a later claim.
 RangesByHops ClaimLedger::unite_admitting_ranges() const {
   RangesByHops ranges;
-  bool has_admitting_claim = false;
   for (const RouterClaim& claim : claims_) {
-    has_admitting_claim |= claim.state <= ClaimState::kOptional;
-    if (has_admitting_claim) add_context_ranges(get_last_held_ranges(claim), ranges);
+    if (claim.state <= ClaimState::kOptional)
+      add_context_ranges(get_last_held_ranges(claim), ranges);
   }
   return ranges;
 }
