@@ -40,6 +40,7 @@ QUERIES = {
     "dst_as_path": ["--group-by=dst_as_path", "--filter", SCAN_FILTER],
     "dst_port where path-as": ["--group-by=dst_port", "--filter", "dst path-as 1"],
     "src_as from rollups": ["--group-by=src_as"],
+    "src_addr/16/16 from rollups": ["--group-by=src_addr/16/16"],
 }
 
 

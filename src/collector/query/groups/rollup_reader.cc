@@ -116,6 +116,36 @@ bool RollupReader::can_read_file(const IndexFile& file,
           source_.routes.has_one_version(epochs.front().epoch, epochs.back().epoch));
 }
 
+// Routes are looked up in blocks, so that their cache misses overlap.
+template <typename Visitor>
+void RollupReader::visit_entries(const IndexFile& file, const std::vector<SortKeyRange>& ranges,
+                                 Visitor visit) const {
+  const std::vector<Field> route_fields = list_route_fields();
+  std::vector<std::tuple<SortKey, GroupTotals, FieldValues>> entries;
+  std::vector<NumericAddress> addresses;
+  const auto visit_block = [&] {
+    for (const Field field : route_fields) {
+      ValueBlock values;
+      source_.routes.find_values(field, addresses, {&file.get_epochs()[0].epoch, 1}, values.data());
+      const size_t field_index = find_field(field);
+      for (size_t index = 0; index < entries.size(); ++index)
+        std::get<FieldValues>(entries[index])[field_index] = values[index];
+    }
+    for (const auto& entry : entries) std::apply(visit, entry);
+    entries.clear();
+    addresses.clear();
+  };
+  visit_saved_totals(file, ranges, [&](const SortKey& key, const GroupTotals& totals) {
+    FieldValues values{};
+    std::ranges::copy(get_rollup_values(key), values.begin());
+    if (route_fields.empty()) return visit(key, totals, values);
+    entries.emplace_back(key, totals, values);
+    addresses.push_back(get_key_address(key));
+    if (entries.size() == kBlockSize) visit_block();
+  });
+  visit_block();
+}
+
 void RollupReader::read_totals(const IndexFile& file, const BucketSet& buckets,
                                uint64_t bucket_seed, const TotalsHandler& handle_totals) const {
   const bool has_all_buckets = buckets.count_buckets() == kBucketCount;
@@ -123,17 +153,11 @@ void RollupReader::read_totals(const IndexFile& file, const BucketSet& buckets,
       !has_all_buckets && has_saved_buckets() && bucket_seed == kSavedBucketSeed;
   const bool has_addresses = is_address_field(table_.fields[0]);
   const std::vector<KeyField>& keys = grouping_.keys;
-  const std::vector<Field> route_fields = list_route_fields();
   std::vector<size_t> field_indexes;
   for (const KeyField& key : keys) field_indexes.push_back(find_field(key.field));
   std::vector<KeyValue> key_values(keys.size());
-  const auto read_entry = [&](const SortKey& saved_key, const GroupTotals& totals) {
-    FieldValues values{};
-    std::ranges::copy(get_rollup_values(saved_key), values.begin());
-    for (const Field field : route_fields) {
-      source_.routes.find_values(field, std::array{get_key_address(saved_key)},
-                                 {&file.get_epochs()[0].epoch, 1}, &values[find_field(field)]);
-    }
+  const auto read_entry = [&](const SortKey& saved_key, const GroupTotals& totals,
+                              const FieldValues& values) {
     if (!evaluate_condition(source_.filter, values)) return;
     for (size_t index = 0; index < keys.size(); ++index) {
       KeyValue& value = key_values[index];
@@ -150,10 +174,10 @@ void RollupReader::read_totals(const IndexFile& file, const BucketSet& buckets,
     if (has_all_buckets || buckets.contains(find_bucket(keys, key_values, bucket_seed)))
       handle_totals(key_values, totals);
   };
-  visit_saved_totals(file,
-                     seeks_buckets ? list_bucket_ranges(table_.id, buckets)
-                                   : std::vector{make_table_range(table_.id)},
-                     read_entry);
+  visit_entries(file,
+                seeks_buckets ? list_bucket_ranges(table_.id, buckets)
+                              : std::vector{make_table_range(table_.id)},
+                read_entry);
 }
 
 void RollupReader::add_saved_bounds(const IndexFile& file, Field counter,

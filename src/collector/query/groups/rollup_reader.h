@@ -52,6 +52,10 @@ class RollupReader {
   size_t find_field(Field field) const;
   // The route fields of the filter and the grouping.
   std::vector<Field> list_route_fields() const;
+  // Calls `visit(key, totals, values)` for the saved totals in `ranges`.
+  template <typename Visitor>
+  void visit_entries(const IndexFile& file, const std::vector<SortKeyRange>& ranges,
+                     Visitor visit) const;
   bool can_evaluate(const Condition& condition) const;
   bool evaluate_condition(const Condition& condition, const FieldValues& values) const;
 
