@@ -3,43 +3,12 @@
 #include <xxhash.h>
 
 #include <algorithm>
-#include <numeric>
-
-#include "common/base/error.h"
-#include "common/base/huge_pages.h"
 
 namespace flowstitch::collector {
 namespace {
 
 constexpr size_t kPrefetchedRouteCount = 128;
-
-// The prefixes of all steps, ascending. An unused element precedes them.
-std::vector<RoutePrefix> unite_step_prefixes(std::span<const RouteStep> steps) {
-  std::vector<RoutePrefix> united = {{.ip_version = 0}};
-  std::vector<RoutePrefix> pending;
-  const auto add_prefixes = [](const std::vector<RoutePrefix>& added, auto& prefixes) {
-    std::vector<RoutePrefix> result;
-    result.reserve(added.size() + prefixes.size());
-    std::ranges::set_union(prefixes, added, std::back_inserter(result));
-    prefixes = std::move(result);
-  };
-  for (const RouteStep& step : steps) {
-    add_prefixes(decode_route_prefixes(step.content.view()), pending);
-    if (pending.size() > united.size() / 8) add_prefixes(std::exchange(pending, {}), united);
-  }
-  add_prefixes(pending, united);
-  return {united.begin(), united.end()};
-}
-
-// `prefix` is at `begin` or later, and usually near.
-size_t find_prefix_index(const std::vector<RoutePrefix>& prefixes, size_t begin,
-                         const RoutePrefix& prefix) {
-  size_t step = 1;
-  for (; begin + step < prefixes.size() && prefixes[begin + step] <= prefix; step *= 2)
-    begin += step;
-  const std::span candidates(&prefixes[begin], std::min(step, prefixes.size() - begin));
-  return begin + (std::ranges::lower_bound(candidates, prefix) - candidates.begin());
-}
+constexpr size_t kPrefetchedHashCount = 16;
 
 }  // namespace
 
@@ -50,132 +19,20 @@ uint64_t hash_route_prefix(const RoutePrefix& prefix) {
   return XXH3_64bits_withSeed(words.data(), sizeof(words), prefix.ip_version << 8 | prefix.length);
 }
 
-class RouteHistory::Builder {
- public:
-  explicit Builder(RouteHistory& history)
-      : history_(history), current_(history.prefixes_.size()), last_version_(current_.size()) {
-    history_.paths_.emplace_back();
-    history_.community_hashes_.push_back(kUnroutedValue);
-  }
+void RouteHistory::TextList::add_text(std::string_view text, uint64_t hash) {
+  hashes.push_back(hash);
+  ends.push_back(characters.append(text).size());
+}
 
-  void apply_step(const RouteStep& step) {
-    RouteTable table = decode_route_table(step.content.view());
-    std::vector<uint32_t> path_indexes;
-    path_indexes_.reserve(table.paths.size());
-    history_.path_texts_.reserve(table.paths.size());
-    for (AsPath& path : table.paths) path_indexes.push_back(add_path(path));
-    std::vector<uint32_t> community_indexes;
-    for (std::string& text : table.community_sets)
-      community_indexes.push_back(add_communities(text));
-    if (step.is_whole) std::ranges::fill(current_, Attributes());
-    size_t index = 0;
-    for (const auto& [prefix, path_index, community_index] : table.routes) {
-      index = find_prefix_index(history_.prefixes_, index, prefix);
-      current_[index] =
-          path_index == kWithdrawnPath
-              ? Attributes()
-              : Attributes{path_indexes[path_index], community_indexes[community_index]};
-    }
-    if (step.ends_version) end_version();
-  }
+void RouteHistory::TextList::add_texts(const TextList& other) {
+  hashes.insert(hashes.end(), other.hashes.begin(), other.hashes.end());
+  for (const size_t end : other.ends) ends.push_back(characters.size() + end);
+  characters += other.characters;
+}
 
-  void finish_history() {
-    group_changes();
-    index_prefixes();
-  }
-
- private:
-  struct PrefixChange {
-    uint32_t prefix_index = 0;
-    Change change;
-  };
-
-  uint32_t add_path(AsPath& path) {
-    const uint64_t hash = hash_route_text(path.text);
-    const auto [entry, is_new] = path_indexes_.try_emplace(
-        std::tuple(hash, path.origin_as, path.neighbor_as), history_.paths_.size());
-    if (is_new) {
-      history_.paths_.push_back({hash, path.origin_as, path.neighbor_as});
-      history_.path_texts_.try_emplace(hash, std::move(path.text));
-    }
-    return entry->second;
-  }
-
-  uint32_t add_communities(std::string& text) {
-    const uint64_t hash = hash_route_text(text);
-    const auto [entry, is_new] =
-        community_indexes_.try_emplace(hash, history_.community_hashes_.size());
-    if (is_new) {
-      history_.community_hashes_.push_back(hash);
-      history_.community_texts_.emplace(hash, std::move(text));
-    }
-    return entry->second;
-  }
-
-  void end_version() {
-    if (version_count_ == 0) {
-      reserve_huge_pages(history_.attributes_, current_.size());
-      history_.attributes_.assign(current_.begin(), current_.end());
-    } else {
-      for (uint32_t index = 0; index < current_.size(); ++index) {
-        if (current_[index] != last_version_[index])
-          changes_.push_back({index, {version_count_, current_[index]}});
-      }
-    }
-    if (changes_.size() > kMaxRouteChangeCount) {
-      throw InputError("the period's route tables have more than {} changes; narrow the period",
-                       kMaxRouteChangeCount);
-    }
-    last_version_ = current_;
-    ++version_count_;
-  }
-
-  // A prefix that no version has is given one change, so that a lookup continues at its parent.
-  void group_changes() {
-    std::vector<uint32_t> next_indexes(current_.size());
-    for (const PrefixChange& change : changes_) ++next_indexes[change.prefix_index];
-    reserve_huge_pages(history_.changes_, 2 * changes_.size());
-    for (size_t index = 1; index < current_.size(); ++index) {
-      Attributes& attributes = history_.attributes_[index];
-      const uint32_t change_count = next_indexes[index] + 1;
-      if (change_count == 1 && attributes.path_index != 0) continue;
-      const auto begin = static_cast<uint32_t>(history_.changes_.size());
-      history_.changes_.resize(begin + change_count, {0, attributes});
-      attributes = {begin | kHasChangesFlag, change_count};
-      next_indexes[index] = begin + 1;
-    }
-    for (const auto& [index, change] : changes_) history_.changes_[next_indexes[index]++] = change;
-  }
-
-  void index_prefixes() {
-    AddressMapBuilder builder;
-    history_.parent_indexes_.resize(current_.size());
-    std::vector<std::pair<uint32_t, NumericAddress>> ancestors;  // With their last addresses.
-    for (uint32_t index = 1; index < current_.size(); ++index) {
-      const AddressRange range = history_.prefixes_[index].get_range();
-      while (!ancestors.empty() && ancestors.back().second < range.first) ancestors.pop_back();
-      if (!ancestors.empty()) history_.parent_indexes_[index] = ancestors.back().first;
-      ancestors.emplace_back(index, range.last);
-      builder.add_range(range, index);
-    }
-    history_.prefix_indexes_ = builder.build_map();
-  }
-
-  RouteHistory& history_;
-  // By prefix index.
-  std::vector<Attributes> current_;
-  std::vector<Attributes> last_version_;
-  uint32_t version_count_ = 0;
-  std::vector<PrefixChange> changes_;  // Ascending by version.
-  absl::flat_hash_map<std::tuple<uint64_t, uint32_t, uint32_t>, uint32_t> path_indexes_;
-  absl::flat_hash_map<uint64_t, uint32_t> community_indexes_;
-};
-
-RouteHistory::RouteHistory(std::span<const RouteStep> steps)
-    : prefixes_(unite_step_prefixes(steps)), attributes_(1) {
-  Builder builder(*this);
-  for (const RouteStep& step : steps) builder.apply_step(step);
-  builder.finish_history();
+std::string_view RouteHistory::TextList::get_text(size_t index) const {
+  const size_t begin = index == 0 ? 0 : ends[index - 1];
+  return std::string_view(characters).substr(begin, ends[index] - begin);
 }
 
 RouteHistory::Attributes RouteHistory::resolve_changes(uint64_t& prefix_index,
@@ -197,21 +54,22 @@ void RouteHistory::find_values(Field field, std::span<const NumericAddress> addr
   const auto get_source = [&](uint64_t prefix_index, Attributes attributes) -> const void* {
     if (attribute == RouteAttribute::kPrefix) return &prefixes_[prefix_index];
     if (attribute == RouteAttribute::kCommunities)
-      return &community_hashes_[attributes.community_index];
-    return &paths_[attributes.path_index];
+      return &community_sets_.hashes[attributes.community_index];
+    if (attribute == RouteAttribute::kAsPath) return &paths_.hashes[attributes.path_index];
+    return &path_numbers_[attributes.path_index];
   };
   const auto get_value = [&](uint64_t prefix_index, Attributes attributes) -> uint64_t {
     switch (attribute) {
       case RouteAttribute::kOriginAs:
-        return paths_[attributes.path_index].origin_as;
+        return path_numbers_[attributes.path_index].origin_as;
       case RouteAttribute::kNeighborAs:
-        return paths_[attributes.path_index].neighbor_as;
+        return path_numbers_[attributes.path_index].neighbor_as;
       case RouteAttribute::kPrefix:
         return prefix_index == 0 ? kUnroutedValue : hash_route_prefix(prefixes_[prefix_index]);
       case RouteAttribute::kAsPath:
-        return paths_[attributes.path_index].hash;
+        return paths_.hashes[attributes.path_index];
       default:
-        return community_hashes_[attributes.community_index];
+        return community_sets_.hashes[attributes.community_index];
     }
   };
   // Each loop requests the cache lines that the next one reads.
@@ -244,27 +102,37 @@ void RouteHistory::find_values(Field field, std::span<const NumericAddress> addr
   }
 }
 
-const RouteHistory::TextMap& RouteHistory::get_texts(Field field) const {
-  return get_route_attribute(field) == RouteAttribute::kAsPath ? path_texts_ : community_texts_;
+const RouteHistory::TextList& RouteHistory::get_texts(Field field) const {
+  return get_route_attribute(field) == RouteAttribute::kAsPath ? paths_ : community_sets_;
 }
 
 std::string_view RouteHistory::find_text(Field field, uint64_t value, std::string& buffer) const {
   if (value == kUnroutedValue) return kUnroutedText;
-  if (get_route_attribute(field) != RouteAttribute::kPrefix) return get_texts(field).at(value);
-  std::call_once(prefix_hash_flag_, [&] {
-    prefix_indexes_by_hash_.reserve(prefixes_.size());
-    for (uint32_t index = 1; index < prefixes_.size(); ++index) {
-      prefix_indexes_by_hash_.emplace(hash_route_prefix(prefixes_[index]), index);
+  const bool is_prefix = get_route_attribute(field) == RouteAttribute::kPrefix;
+  const TextList& texts = get_texts(field);
+  HashIndex& hash_index = hash_indexes_[static_cast<size_t>(get_route_attribute(field))];
+  std::call_once(hash_index.flag, [&] {
+    const size_t count = is_prefix ? prefixes_.size() : texts.hashes.size();
+    const auto get_hash = [&](size_t index) {
+      return is_prefix ? hash_route_prefix(prefixes_[index]) : texts.hashes[index];
+    };
+    hash_index.indexes.reserve(count);
+    for (uint32_t index = 1; index < count; ++index) {
+      hash_index.indexes.prefetch(get_hash(std::min(index + kPrefetchedHashCount, count - 1)));
+      hash_index.indexes.emplace(get_hash(index), index);
     }
   });
-  return buffer = prefixes_[prefix_indexes_by_hash_.at(value)].format_prefix();
+  const uint32_t index = hash_index.indexes.at(value);
+  if (!is_prefix) return texts.get_text(index);
+  return buffer = prefixes_[index].format_prefix();
 }
 
 std::vector<uint64_t> RouteHistory::find_matching_values(
     Field field, const std::function<bool(std::string_view text)>& is_match) const {
+  const TextList& texts = get_texts(field);
   std::vector<uint64_t> values;
-  for (const auto& [value, text] : get_texts(field)) {
-    if (is_match(text)) values.push_back(value);
+  for (size_t index = 1; index < texts.hashes.size(); ++index) {
+    if (is_match(texts.get_text(index))) values.push_back(texts.hashes[index]);
   }
   return values;
 }

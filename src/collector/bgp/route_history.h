@@ -10,13 +10,13 @@
 #include <vector>
 
 #include "common/address_list/address_map.h"
+#include "common/base/parallel.h"
 #include "common/base/shared_bytes.h"
 #include "common/bgp/route_table.h"
 #include "common/rows/field.h"
 
 namespace flowstitch::collector {
 
-inline constexpr size_t kMaxRouteChangeCount = 32'000'000;
 // The value of every route field for an address without a route, and its text.
 inline constexpr uint64_t kUnroutedValue = 0;
 inline constexpr std::string_view kUnroutedText = "(unrouted)";
@@ -31,11 +31,19 @@ struct RouteStep {
   bool ends_version = false;  // The result is the history's next version.
 };
 
+struct HistoryLimits {
+  size_t max_route_count = SIZE_MAX;  // In all steps.
+  ThreadOptions threads;
+};
+
+// Lets the construction of a history use half of `memory_bytes`.
+HistoryLimits compute_history_limits(size_t memory_bytes);
+
 // Immutable and thread-safe.
 class RouteHistory {
  public:
-  // Throws InputError if the versions have more than kMaxRouteChangeCount changes.
-  explicit RouteHistory(std::span<const RouteStep> steps);
+  // Throws InputError if the steps have too many routes.
+  explicit RouteHistory(std::span<const RouteStep> steps, const HistoryLimits& limits = {});
 
   // Writes the value of the route field `field` for each address, in the version at the same index.
   // The value for kNoVersion is get_unknown_value(field).
@@ -51,23 +59,38 @@ class RouteHistory {
 
  private:
   class Builder;
-  using TextMap = absl::flat_hash_map<uint64_t, std::string>;
 
-  // Indexes into paths_ and community_hashes_. Both are 0 if the prefix has no route.
+  // Finds an index by its hash. It is built when the first text of its kind is printed.
+  struct HashIndex {
+    std::once_flag flag;
+    absl::flat_hash_map<uint64_t, uint32_t> indexes;
+  };
+
+  // A text may occur several times.
+  struct TextList {
+    std::vector<uint64_t> hashes;
+    std::vector<size_t> ends;
+    std::string characters;
+
+    void add_text(std::string_view text, uint64_t hash);
+    void add_texts(const TextList& other);
+    std::string_view get_text(size_t index) const;
+  };
+
+  // Indexes into paths_ and community_sets_. Both are 0 if the prefix has no route.
   struct Attributes {
     uint32_t path_index = 0;
     uint32_t community_index = 0;
-
-    bool operator==(const Attributes&) const = default;
   };
   struct Change {
     uint32_t first_version = 0;
     Attributes attributes;
   };
-  struct PathValues {
-    uint64_t hash = 0;
+  struct PathNumbers {
     uint32_t origin_as = 0;
     uint32_t neighbor_as = 0;
+
+    bool operator==(const PathNumbers&) const = default;
   };
 
   // In attributes_, it marks a prefix whose route differs between versions. The rest of path_index
@@ -76,7 +99,7 @@ class RouteHistory {
 
   // Replaces `prefix_index` with that of the longest containing prefix that `version` has.
   Attributes resolve_changes(uint64_t& prefix_index, uint32_t version) const;
-  const TextMap& get_texts(Field field) const;
+  const TextList& get_texts(Field field) const;
 
   AddressMap prefix_indexes_;  // Of the longest prefix that any version has, or 0.
   // By prefix index.
@@ -85,13 +108,10 @@ class RouteHistory {
   std::vector<Attributes> attributes_;
 
   std::vector<Change> changes_;
-  std::vector<PathValues> paths_;
-  std::vector<uint64_t> community_hashes_;
-  TextMap path_texts_;
-  TextMap community_texts_;
-  // Built when the first prefix is printed.
-  mutable std::once_flag prefix_hash_flag_;
-  mutable absl::flat_hash_map<uint64_t, uint32_t> prefix_indexes_by_hash_;
+  TextList paths_;
+  std::vector<PathNumbers> path_numbers_;  // By path index.
+  TextList community_sets_;
+  mutable std::array<HashIndex, kSourceRouteFields.size()> hash_indexes_;  // By RouteAttribute.
 };
 
 }  // namespace flowstitch::collector

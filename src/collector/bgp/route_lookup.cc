@@ -24,15 +24,23 @@ void RouteLookup::find_values(Field field, std::span<const NumericAddress> addre
   history->find_values(field, addresses, versions.data(), values);
 }
 
-void RouteLookup::add_values(std::span<const Field> fields, ResultRow& result) const {
-  const FlowKey& key = result.row.key;
+void RouteLookup::add_values(std::span<const Field> fields, std::span<ResultRow> results) const {
+  thread_local std::array<NumericAddress, kBlockSize> addresses;  // Clearing it is costly.
+  std::array<Epoch, kBlockSize> epochs;
+  ValueBlock values;
   for (const Field field : fields) {
     if (!is_route_field(field)) continue;
-    const NumericAddress address = make_numeric_address(
-        get_endpoint(field) == Endpoint::kSource ? key.src_addr : key.dst_addr, key.ip_version);
-    uint64_t value = 0;
-    find_values(field, {&address, 1}, {&result.row.epoch, 1}, &value);
-    get_definition(field).access.set_value(value, result);
+    const bool is_source = get_endpoint(field) == Endpoint::kSource;
+    for (size_t index = 0; index < results.size(); ++index) {
+      const FlowKey& key = results[index].row.key;
+      addresses[index] =
+          make_numeric_address(is_source ? key.src_addr : key.dst_addr, key.ip_version);
+      epochs[index] = results[index].row.epoch;
+    }
+    find_values(field, {addresses.data(), results.size()}, {epochs.data(), results.size()},
+                values.data());
+    for (size_t index = 0; index < results.size(); ++index)
+      get_definition(field).access.set_value(values[index], results[index]);
   }
 }
 

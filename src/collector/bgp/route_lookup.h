@@ -34,8 +34,8 @@ struct RouteLookup {
   // `addresses` are at most kBlockSize. `epochs` has an element for each, or one for all.
   void find_values(Field field, std::span<const NumericAddress> addresses,
                    std::span<const Epoch> epochs, uint64_t* values) const;
-  // Sets the route fields among `fields`.
-  void add_values(std::span<const Field> fields, ResultRow& result) const;
+  // Sets the route fields among `fields` in at most kBlockSize `results`.
+  void add_values(std::span<const Field> fields, std::span<ResultRow> results) const;
 
  private:
   std::vector<RoutePeriod>::const_iterator find_period(Epoch epoch) const;

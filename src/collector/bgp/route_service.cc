@@ -113,7 +113,7 @@ RouteService::CachedHistory RouteService::build_history(const RouteCatalog& cata
   for (size_t index = 0; SharedBytes & content : read_contents(content_hashes)) {
     steps[index++].content = std::move(content);
   }
-  result.history = std::make_shared<const RouteHistory>(steps);
+  result.history = std::make_shared<const RouteHistory>(steps, limits_);
   const std::lock_guard lock(mutex_);
   histories_.push_front(result);
   if (histories_.size() > kCachedHistoryCount) histories_.pop_back();

@@ -8,6 +8,7 @@
 
 #include "collector/bgp/route_lookup.h"
 #include "collector/bgp/route_store.h"
+#include "common/base/memory_limit.h"
 
 namespace flowstitch::collector {
 
@@ -21,8 +22,12 @@ class RouteService {
   using RequestSender = std::function<std::string(const ApiRequest& request)>;
 
   // `send_request` is empty on kRouteTableShard, and `store` is used only there.
-  RouteService(ObjectStore& store, const Timing& timing, RequestSender send_request)
-      : store_(store), timing_(timing), send_request_(std::move(send_request)) {}
+  RouteService(ObjectStore& store, const Timing& timing, RequestSender send_request,
+               const HistoryLimits& limits = compute_history_limits(read_memory_limit_bytes()))
+      : store_(store, limits.max_route_count / 2),
+        timing_(timing),
+        send_request_(std::move(send_request)),
+        limits_(limits) {}
 
   // Null unless this collector belongs to kRouteTableShard.
   RouteStore* find_store() { return send_request_ ? nullptr : &store_; }
@@ -48,6 +53,7 @@ class RouteService {
   RouteStore store_;
   const Timing timing_;
   const RequestSender send_request_;
+  const HistoryLimits limits_;
 
   std::mutex mutex_;
   std::shared_ptr<const RouteCatalog> catalog_ = std::make_shared<RouteCatalog>();

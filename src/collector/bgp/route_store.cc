@@ -9,9 +9,8 @@
 namespace flowstitch::collector {
 namespace {
 
-constexpr ObjectKind kRouteTableKind{13};
-// The source in the id of a catalog's entry.
-constexpr uint16_t kCatalogSource = 0;
+// The sequence number of a content. Those of the catalog's entries start at 1.
+constexpr uint32_t kContentSequence = 0;
 // Bounds the number of objects that one table needs.
 constexpr size_t kMaxChainLength = 200;
 
@@ -19,24 +18,10 @@ constexpr size_t kMaxChainLength = 200;
 constexpr uint32_t kMaxLostRoutePercent = 10;
 constexpr uint32_t kMaxUncheckedLostRouteCount = 1000;
 
-// A read selects objects by their source, so it reads few contents that it does not need.
-uint16_t get_content_source(uint64_t content_hash) { return 1 + content_hash % UINT16_MAX; }
-
-// The sequence number of a content is 0.
 StoredObject make_route_object(uint32_t sequence, std::string content) {
   const uint64_t hash = XXH3_64bits(content.data(), content.size());
-  const uint16_t source = sequence == 0 ? get_content_source(hash) : kCatalogSource;
-  return {{kPermanentEpoch, kRouteTableKind, source, hash, sequence},
+  return {{kPermanentEpoch, ObjectKind::kRouteTable, 0, hash, sequence},
           SharedBytes(std::move(content))};
-}
-
-std::vector<StoredObject> read_route_objects(ObjectStore& store, std::vector<uint16_t> sources) {
-  std::ranges::sort(sources);
-  std::vector<StoredObject> objects = store.read_quorum_objects(kPermanentEpoch, {kRouteTableKind});
-  std::erase_if(objects, [&](const StoredObject& object) {
-    return !std::ranges::binary_search(sources, object.id.source);
-  });
-  return objects;
 }
 
 void check_route_counts(const RouteCatalog& catalog, const pb::RouteCatalogEntry& entry) {
@@ -66,7 +51,9 @@ std::shared_ptr<const RouteCatalog> RouteStore::read_catalog() {
   std::unique_lock lock(catalog_mutex_);
   if (digest == partition_digest_) return catalog_;
   lock.unlock();
-  std::vector<StoredObject> objects = read_route_objects(store_, {kCatalogSource});
+  std::vector<StoredObject> objects = store_.read_matching_objects(
+      kPermanentEpoch, ObjectKind::kRouteTable,
+      [](const ObjectId& id) { return id.sequence != kContentSequence; });
   // Concurrent writers may use one sequence number. The object id then decides, on every replica.
   std::ranges::stable_sort(objects, {}, [](const StoredObject& item) { return item.id.sequence; });
   std::vector<pb::RouteCatalogEntry> entries;
@@ -80,9 +67,11 @@ std::shared_ptr<const RouteCatalog> RouteStore::read_catalog() {
 }
 
 std::vector<SharedBytes> RouteStore::read_contents(std::span<const uint64_t> content_hashes) {
-  std::vector<uint16_t> sources;
-  std::ranges::transform(content_hashes, std::back_inserter(sources), get_content_source);
-  const std::vector<StoredObject> objects = read_route_objects(store_, sources);
+  const std::vector<StoredObject> objects = store_.read_matching_objects(
+      kPermanentEpoch, ObjectKind::kRouteTable, [&](const ObjectId& id) {
+        return id.sequence == kContentSequence &&
+               std::ranges::count(content_hashes, id.incarnation) > 0;
+      });
   std::vector<SharedBytes> contents;
   for (const uint64_t hash : content_hashes) {
     const auto object = std::ranges::find(
@@ -98,9 +87,15 @@ std::vector<SharedBytes> RouteStore::read_contents(std::span<const uint64_t> con
 pb::RouteCatalogEntry RouteStore::import_table(const RouteImport& import, int64_t now_us) {
   const std::lock_guard lock(write_mutex_);
   const RouteTable table = decode_route_table(import.table);
-  if (table.routes.empty() || table.routes.size() > kMaxRouteCount ||
+  if (table.routes.size() > max_route_count_) {
+    throw InputError(
+        "the table has {} routes, and this collector's limit is {}: a million per GiB of memory, "
+        "and at most {}",
+        table.routes.size(), max_route_count_, kMaxRouteCount);
+  }
+  if (table.routes.empty() ||
       std::ranges::count(table.routes, kWithdrawnPath, &Route::path_index) > 0) {
-    throw InputError("a route table needs from 1 to {} routes, and no withdrawals", kMaxRouteCount);
+    throw InputError("a route table needs at least one route, and no withdrawals");
   }
   pb::RouteCatalogEntry entry;
   entry.set_time_us(import.time_us);
@@ -139,16 +134,21 @@ void RouteStore::write_content(const RouteCatalog& catalog, const RouteTable& ta
       change_bytes += link->parent_hash() == 0 ? 0 : link->content_bytes();
     }
     RouteTable former;
+    size_t chain_route_count = 0;
     for (const SharedBytes& content : read_contents(content_hashes)) {
-      apply_route_changes(decode_route_table(content.view()), former);
+      const RouteTable step = decode_route_table(content.view());
+      chain_route_count += step.routes.size();
+      apply_route_changes(step, former);
     }
-    std::string changes = encode_route_table(compute_route_changes(former, table));
-    if (change_bytes + changes.size() < encoded.size()) {
+    const RouteTable change_table = compute_route_changes(former, table);
+    std::string changes = encode_route_table(change_table);
+    if (change_bytes + changes.size() < encoded.size() &&
+        chain_route_count + change_table.routes.size() <= 2 * max_route_count_) {
       encoded = std::move(changes);
       entry.set_parent_hash(parent->table_hash());
     }
   }
-  const StoredObject content = make_route_object(0, std::move(encoded));
+  const StoredObject content = make_route_object(kContentSequence, std::move(encoded));
   store_.write_quorum(content);
   entry.set_content_hash(content.id.incarnation);
   entry.set_content_bytes(content.content.size());

@@ -24,7 +24,9 @@ struct RouteImport {
 // Only on kRouteTableShard. Thread-safe. Every call uses a quorum and may throw UnavailableError.
 class RouteStore {
  public:
-  explicit RouteStore(ObjectStore& store) : store_(store) {}
+  // A table has up to `max_route_count` routes, and its chain up to twice as many.
+  explicit RouteStore(ObjectStore& store, size_t max_route_count = kMaxRouteCount)
+      : store_(store), max_route_count_(std::min(max_route_count, kMaxRouteCount)) {}
 
   // Cheap while the permanent partition is unchanged.
   std::shared_ptr<const RouteCatalog> read_catalog();
@@ -42,6 +44,7 @@ class RouteStore {
   void append_entry(const RouteCatalog& catalog, int64_t now_us, pb::RouteCatalogEntry& entry);
 
   ObjectStore& store_;
+  const size_t max_route_count_;
   std::mutex write_mutex_;  // An import needs several times the memory of its table.
   std::mutex catalog_mutex_;
   uint64_t partition_digest_ = 0;  // Before catalog_ was read.

@@ -27,8 +27,8 @@ class StoreView final : public ObjectStore {
                                                 const std::vector<ObjectKind>& kinds) override;
   std::vector<StoredObject> read_matching_objects(Epoch epoch, ObjectKind kind,
                                                   const ObjectIdFilter& is_selected) override {
-    // The releases that wrote misdated lists had no edge samples.
-    return kind == ObjectKind::kEdgeSample && dating_ == Dating::kCorrect
+    // The releases that wrote misdated lists had none of these objects.
+    return is_read_on_request(kind) && dating_ == Dating::kCorrect
                ? store_.read_matching_objects(epoch, kind, is_selected)
                : ObjectStore::read_matching_objects(epoch, kind, is_selected);
   }

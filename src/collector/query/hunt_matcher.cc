@@ -78,7 +78,7 @@ std::optional<NumericAddress> Hunt::find_listed_address(const FlowRow& row) cons
 
 uint64_t Hunt::hash_flow_group(const FlowRow& row, uint64_t seed) const {
   ResultRow group{row};
-  if (routes) query.source.routes.add_values(query.fields, group);
+  if (routes) query.source.routes.add_values(query.fields, {&group, 1});
   return hash_group(group, seed);
 }
 

@@ -32,15 +32,22 @@ ResultWriter::ResultWriter(const Query& query, RowFormatOptions format_options, 
   threads_.assign(thread_count, {formatter, std::string(formatter.get_max_row_size(), ' ')});
 }
 
-void ResultWriter::append_line(const FlowRow& row, DerivedValues derived,
-                               ThreadState& thread) const {
-  if (needs_route_lookup_) {
-    ResultRow result{row};
-    query_.source.routes.add_values(query_.fields, result);
-    derived = result.derived;
-  }
+void ResultWriter::append_line(const FlowRow& row, const DerivedValues& derived,
+                               ThreadState& thread) {
   const char* end = thread.formatter.write_row(row, derived, thread.line.data());
   thread.buffer.append(thread.line.data(), end - thread.line.data());
+}
+
+void ResultWriter::append_routed_lines(std::span<const FlowRow> rows, ThreadState& thread) const {
+  constexpr size_t kMaxLookedUpRowCount = 128;
+  std::vector<ResultRow> results;
+  for (; !rows.empty(); rows = rows.subspan(results.size())) {
+    results.clear();
+    for (const FlowRow& row : rows.first(std::min(rows.size(), kMaxLookedUpRowCount)))
+      results.push_back({row});
+    query_.source.routes.add_values(query_.fields, results);
+    for (const auto& [row, derived] : results) append_line(row, derived, thread);
+  }
 }
 
 void ResultWriter::write_start(const std::string& summary_json) {
@@ -68,6 +75,8 @@ void ResultWriter::write_rows(std::span<const FlowRow> rows, size_t thread_index
     }
     append_frames(rows, query_.source.kind, thread.buffer);
     if (names_segment) append_frame(FrameType::kSegment, {}, thread.buffer);
+  } else if (needs_route_lookup_) {
+    append_routed_lines(rows, thread);
   } else {
     for (const FlowRow& row : rows) append_line(row, {}, thread);
   }
@@ -79,7 +88,8 @@ void ResultWriter::write_rows(std::span<const FlowRow> rows, size_t thread_index
 }
 
 void ResultWriter::write_result(const ResultRow& result, size_t thread_index) {
-  if (query_.format == ResultFormat::kBinary) return write_rows({&result.row, 1}, thread_index);
+  if (query_.format == ResultFormat::kBinary || needs_route_lookup_)
+    return write_rows({&result.row, 1}, thread_index);
   ThreadState& thread = threads_[thread_index];
   append_line(result.row, result.derived, thread);
   if (thread.buffer.size() >= kFlushSizeBytes) flush_buffer(thread.buffer);

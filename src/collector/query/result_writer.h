@@ -39,7 +39,8 @@ class ResultWriter {
     int64_t flush_time_us = 0;
   };
 
-  void append_line(const FlowRow& row, DerivedValues derived, ThreadState& thread) const;
+  static void append_line(const FlowRow& row, const DerivedValues& derived, ThreadState& thread);
+  void append_routed_lines(std::span<const FlowRow> rows, ThreadState& thread) const;
   void flush_buffer(std::string& buffer);
 
   const Query& query_;

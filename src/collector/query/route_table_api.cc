@@ -4,6 +4,7 @@
 
 #include "collector/api/table_writer.h"
 #include "collector/bgp/route_service.h"
+#include "common/base/heap.h"
 #include "common/protocol/message.h"
 
 namespace flowstitch::collector {
@@ -71,6 +72,7 @@ struct RouteTableEndpoint {
             kRouteTableShard);
       }
       store->import_table(import, now_us);
+      trim_heap(SIZE_MAX);
     }
     return describe_tables(*context.routes->read_catalog(), format, import.time_us);
   }

@@ -196,7 +196,7 @@ std::vector<StoredObject> LocalStore::read_objects(const EpochSelection& selecti
     if (is_selected && !is_selected(id)) continue;
     if (id.kind == ObjectKind::kBatch) {
       objects.push_back({id, record.content});
-    } else if (id.kind == ObjectKind::kEdgeSample && kinds.empty()) {
+    } else if (is_read_on_request(id.kind) && kinds.empty()) {
       objects.push_back({id});
     } else if (const SharedBytes* content = find_cached_content(cached, id);
                content != nullptr && !verifies_cached) {

@@ -9,6 +9,7 @@
 
 #include <algorithm>
 #include <array>
+#include <bitset>
 #include <charconv>
 
 #include "common/bgp/route_table.pb.h"
@@ -77,10 +78,9 @@ uint64_t get_leading_bits(uint64_t high, uint32_t length) {
 }
 
 void check_route_text(std::string_view text, std::string_view punctuation) {
-  const auto is_allowed = [&](char character) {
-    return (character >= '0' && character <= '9') ||
-           punctuation.find(character) != std::string::npos;
-  };
+  std::bitset<256> allowed_bytes(uint64_t{0x3FF} << '0');
+  for (const uint8_t byte : punctuation) allowed_bytes[byte] = true;
+  const auto is_allowed = [&](uint8_t byte) { return allowed_bytes[byte]; };
   if (text.size() > kMaxRouteTextBytes || !std::ranges::all_of(text, is_allowed)) {
     throw InputError(
         "the route table has a text that exceeds {} bytes or has more than digits and \"{}\"",
@@ -254,10 +254,6 @@ RouteTable decode_route_table(std::string_view bytes) {
         community_sets.decode_index(message.community_codes(index));
   }
   return table;
-}
-
-std::vector<RoutePrefix> decode_route_prefixes(std::string_view bytes) {
-  return decode_prefixes(decompress_route_table(bytes));
 }
 
 RouteTable compute_route_changes(const RouteTable& former, const RouteTable& current) {

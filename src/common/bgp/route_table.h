@@ -68,7 +68,6 @@ struct RouteTable {
 std::string encode_route_table(const RouteTable& table);
 // Throws InputError.
 RouteTable decode_route_table(std::string_view bytes);
-std::vector<RoutePrefix> decode_route_prefixes(std::string_view bytes);
 
 RouteTable compute_route_changes(const RouteTable& former, const RouteTable& current);
 void apply_route_changes(const RouteTable& changes, RouteTable& table);

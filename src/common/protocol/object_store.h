@@ -20,6 +20,11 @@ inline constexpr size_t kMaxObjectBytes = (size_t{64} << 20) - 4096;
 
 using ObjectIdFilter = std::function<bool(const ObjectId& id)>;
 
+// A snapshot lists these objects without their content, which read_matching_objects returns.
+constexpr bool is_read_on_request(ObjectKind kind) {
+  return kind == ObjectKind::kEdgeSample || kind == ObjectKind::kRouteTable;
+}
+
 struct EpochDigest {
   Epoch epoch = 0;
   uint64_t digest = 0;  // A function of the set of object ids; equal on replicas with equal sets.
@@ -30,8 +35,8 @@ struct EpochSnapshot {
   Epoch epoch = 0;
   uint64_t digest = 0;
   // Sorted by id. A batch is an 8-byte aligned file mapping, whose sections BatchReader verifies.
-  // It is empty if a run has replaced the batch; see ObjectStore::load_batches. An edge sample
-  // is empty too; see read_matching_objects. Any other content is a verified copy in memory.
+  // It is empty if a run has replaced the batch; see ObjectStore::load_batches. See
+  // also is_read_on_request. Any other content is a verified copy in memory.
   std::vector<StoredObject> objects;
 
   size_t count_copied_bytes() const {

@@ -104,6 +104,25 @@ TEST_F(RouteServiceTest, StoredBytesFollowTheChanges) {
   EXPECT_EQ(store_.read_catalog()->get_revision(), revision);
 }
 
+TEST_F(RouteServiceTest, LittleMemoryLimitsTablesAndPeriodsButNoSingleEpoch) {
+  RouteService service(objects_, timing_, nullptr, {.max_route_count = 1500});
+  RouteMap routes;
+  change_routes(random_, 2000, routes);
+  EXPECT_THROW(import_routes(*service.find_store(), routes, kFirst), InputError);
+  while (routes.size() > 700) routes.erase(routes.begin());
+  RouteLookup lookup;
+  for (Epoch epoch = kFirst; epoch < kFirst + 20; ++epoch) {
+    for (auto& [prefix, texts] : routes) {
+      if (random_() % 8 == 0) texts = draw_route_texts(random_);
+    }
+    import_routes(*service.find_store(), routes, epoch);
+    service.load_tables(*service.read_catalog(), {epoch, epoch}, lookup);
+    check_lookups(lookup, epoch, &routes);
+  }
+  EXPECT_THROW(service.load_tables(*service.read_catalog(), {kFirst, kFirst + 19}, lookup),
+               InputError);
+}
+
 TEST_F(RouteServiceTest, AShardUsesTheCatalogOfItsCaller) {
   RouteMap routes;
   change_routes(random_, 100, routes);
