@@ -1,5 +1,6 @@
 #include "collector/index/index_builder.h"
 
+#include <algorithm>
 #include <vector>
 
 namespace flowstitch::collector {
@@ -58,7 +59,11 @@ void merge_epoch_files(const IndexBuilder& builder, const IndexMetadata& metadat
       inputs.push_back(open_written_index_file(
           builder.kind, locate_epoch_file(builder.kind, identity.epoch).get_path(builder.store)));
     }
-    merge_index_files(builder.kind, inputs, metadata, path, stop);
+    IndexMetadata named = metadata;
+    if (std::ranges::count(inputs, kStatedTimingBounds, &IndexFile::get_timing_bounds) ==
+        std::ssize(inputs))
+      named.timing_bounds = kStatedTimingBounds;
+    merge_index_files(builder.kind, inputs, named, path, stop);
   } catch (const CorruptDataError&) {
     remove_epoch_files(builder, metadata.epochs);  // So the next call writes them again.
     throw;

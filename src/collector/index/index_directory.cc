@@ -33,7 +33,7 @@ std::vector<EpochIdentity> select_described_epochs(const IndexFile& file,
                                                    std::span<const EpochIdentity> epochs,
                                                    uint64_t timing_bounds) {
   std::vector<EpochIdentity> described;
-  if (file.get_timing_bounds() != timing_bounds) return described;
+  if (!are_bounds_current(file.get_timing_bounds(), timing_bounds)) return described;
   std::ranges::copy_if(epochs, std::back_inserter(described), [&](const EpochIdentity& identity) {
     return std::ranges::count(file.get_epochs(), identity) > 0;
   });

@@ -37,7 +37,7 @@ struct IndexKind {
 struct IndexMetadata {
   int64_t epoch_us = 0;
   std::vector<EpochIdentity> epochs;  // Ascending, and within one hour.
-  uint64_t timing_bounds = 0;         // A result of pack_timing_bounds.
+  uint64_t timing_bounds = 0;         // See kStatedTimingBounds.
 };
 
 std::string encode_index_metadata(const IndexKind& kind, const IndexMetadata& metadata);

@@ -58,19 +58,19 @@ RunWriterOptions get_default_run_options() {
 }
 
 EpochRows describe_epoch_rows(const MergedEpoch& epoch, const Timing& timing) {
-  return {
-      {epoch.get_identity(), epoch.get_revision(), pack_timing_bounds(timing), kMergeRulesVersion},
-      timing.epoch_us,
-      epoch.read_batches(),
-      [&epoch](size_t batch_index, RowKind kind, const std::function<void(RowChunk&)>& visit) {
-        epoch.visit_batch(batch_index, kind, visit);
-      },
-      [&epoch](size_t batch_index) {
-        std::vector<uint32_t> rows;
-        epoch.visit_batch(batch_index, RowKind::kRecords,
-                          [&](MergedBatch& batch) { rows = batch.list_changed_rows(); });
-        return rows;
-      }};
+  return {{epoch.get_identity(), epoch.get_revision(), epoch.get_named_bounds(timing),
+           kMergeRulesVersion},
+          timing.epoch_us,
+          epoch.read_batches(),
+          [&epoch](size_t batch_index, RowKind kind, const std::function<void(RowChunk&)>& visit) {
+            epoch.visit_batch(batch_index, kind, visit);
+          },
+          [&epoch](size_t batch_index) {
+            std::vector<uint32_t> rows;
+            epoch.visit_batch(batch_index, RowKind::kRecords,
+                              [&](MergedBatch& batch) { rows = batch.list_changed_rows(); });
+            return rows;
+          }};
 }
 
 void RunBuilder::read_runs(std::vector<EpochIdentity> epochs,

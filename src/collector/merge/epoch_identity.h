@@ -4,13 +4,16 @@
 #include <vector>
 
 #include "common/protocol/object_store.h"
+#include "common/protocol/timing_bounds.h"
 
 namespace flowstitch::collector {
 
-// Merge depends on these two settings, so its results name them.
-inline uint64_t pack_timing_bounds(const Timing& timing) {
-  return static_cast<uint64_t>(timing.clock_error_us) << 32 |
-         static_cast<uint64_t>(timing.path_delay_us);
+// A result of merge names the collector's pack_timing_bounds. It names this instead if its epochs
+// state their own bounds, which their digests then cover.
+inline constexpr uint64_t kStatedTimingBounds = UINT64_MAX;
+
+inline bool are_bounds_current(uint64_t named_bounds, uint64_t configured_bounds) {
+  return named_bounds == kStatedTimingBounds || named_bounds == configured_bounds;
 }
 
 // Identifies the objects that determine the merged flows of an epoch.

@@ -139,7 +139,8 @@ EpochMerger::Result EpochMerger::take_last_result(const Result& next) {
   std::optional<Result> last = std::exchange(result_, std::nullopt);
   // The legacy rules also depend on the routing histories.
   const bool is_continued = last && std::ranges::includes(next.input_ids, last->input_ids) &&
-                            next.upgraded == last->upgraded && !next.upgraded.is_legacy() &&
+                            next.bounds == last->bounds && next.upgraded == last->upgraded &&
+                            !next.upgraded.is_legacy() &&
                             next.second_keys.has_equal_rules(last->second_keys);
   return is_continued ? *std::move(last) : Result();
 }
@@ -201,15 +202,18 @@ std::string EpochMerger::merge_objects(const MergeInput& input,
   if (own_objects.empty()) return write_overlay(input, {});
   decode_objects(input);
   const auto has_ttls = [&](const StoredObject& batch) { return keys_.at(batch.id)->has_ttls; };
+  const MergeBounds bounds = input.find_bounds(timing_);
   Result next{list_input_ids(input),
+              {pack_timing_bounds(bounds.timing), bounds.has_changed},
               {.current = std::ranges::any_of(own_objects, has_ttls),
                .previous = std::ranges::any_of(input.get_previous_batches(), has_ttls)},
-              {list_manifests(input), own_objects, timing_, get_shard(input)}};
+              {list_manifests(input), own_objects, bounds.timing, get_shard(input)}};
   Result last = take_last_result(next);
   next.batches = std::move(last.batches);
   const PartSelector selector(
-      timing_, epoch_, next.upgraded.is_legacy() ? add_cache(may_share_path) : PathPredicate(),
-      next.upgraded);
+      bounds.timing, epoch_,
+      next.upgraded.is_legacy() ? add_cache(may_share_path) : PathPredicate(), next.upgraded,
+      bounds.has_changed);
 
   std::vector<JoinedBatch> joined = list_batches(input, last, selector.get_prover());
   std::vector<ResolvedBatch> resolved;

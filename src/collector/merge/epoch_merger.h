@@ -43,7 +43,8 @@ class EpochMerger {
  private:
   // The last merge.
   struct Result {
-    std::vector<ObjectId> input_ids;  // Ascending.
+    std::vector<ObjectId> input_ids;   // Ascending.
+    std::pair<uint64_t, bool> bounds;  // The packed MergeBounds::timing, and has_changed.
     UpgradedEpochs upgraded;
     SecondKeys second_keys;
     std::map<ObjectId, BatchResult> batches;

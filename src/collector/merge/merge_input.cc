@@ -5,10 +5,32 @@
 #include <algorithm>
 
 #include "collector/merge/epoch_identity.h"
+#include "collector/merge/manifest_bounds.pb.h"
 #include "common/protocol/format_versions.h"
 #include "common/protocol/object_ids.h"
 
 namespace flowstitch::collector {
+namespace {
+
+// All routers have the same settings except during a change. The first manifests may lack them, if
+// they hold only counters. Reading all would slow down each request for an epoch of release 0.6.0.
+constexpr size_t kMaxBoundsManifestCount = 8;
+
+std::optional<Timing> find_stated_timing(const EpochSnapshotPointer& snapshot, int64_t epoch_us) {
+  const std::span<const StoredObject> manifests = get_objects(snapshot, ObjectKind::kManifest);
+  for (const auto& [id, content] :
+       manifests.first(std::min(manifests.size(), kMaxBoundsManifestCount))) {
+    pb::ManifestBounds fields;
+    if (!fields.ParseFromArray(content.data(), static_cast<int>(content.size())) ||
+        !fields.has_timing_bounds())
+      continue;
+    const Timing timing = unpack_timing_bounds(epoch_us, fields.timing_bounds());
+    if (timing.get_guard_us() < epoch_us) return timing;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
 
 std::span<const StoredObject> get_objects(const EpochSnapshotPointer& snapshot, ObjectKind kind) {
   if (!snapshot) return {};
@@ -53,8 +75,20 @@ bool MergeInput::is_legacy() const {
   return !has_batch_with_ttls(get_batches()) && !has_batch_with_ttls(get_previous_batches());
 }
 
+MergeBounds MergeInput::find_bounds(const Timing& configured) const {
+  const std::optional<Timing> own = find_stated_timing(snapshot, configured.epoch_us);
+  const std::optional<Timing> previous =
+      get_previous_batches().empty() ? own
+                                     : find_stated_timing(previous_snapshot, configured.epoch_us);
+  const Timing timing = own.value_or(configured);
+  return {timing, pack_timing_bounds(previous.value_or(configured)) != pack_timing_bounds(timing),
+          own && previous ? kStatedTimingBounds : pack_timing_bounds(configured)};
+}
+
 uint64_t MergeInput::compute_revision(const Timing& timing) const {
-  std::vector<std::array<uint64_t, 3>> ids = {{pack_timing_bounds(timing), 0, 0}};
+  const MergeBounds bounds = find_bounds(timing);
+  std::vector<std::array<uint64_t, 3>> ids = {
+      {pack_timing_bounds(bounds.timing), bounds.has_changed, 0}};
   const auto histories = is_legacy() ? get_objects(snapshot, ObjectKind::kRoutingHistory)
                                      : std::span<const StoredObject>();
   for (const auto objects : {get_previous_batches(), get_batches(), get_manifests(), histories}) {

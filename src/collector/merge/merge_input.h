@@ -20,6 +20,13 @@ bool has_replaced_batch(std::span<const StoredObject> batches);
 // Throws CorruptDataError.
 bool has_batch_with_ttls(std::span<const StoredObject> batches);
 
+// The clock error and path delay with which an epoch is merged. See docs/internals/merge.md.
+struct MergeBounds {
+  Timing timing;
+  bool has_changed = false;   // The previous epoch has batches, and other bounds.
+  uint64_t named_bounds = 0;  // See kStatedTimingBounds.
+};
+
 // The saved objects that determine the merged flows of one epoch.
 struct MergeInput {
   EpochSnapshotPointer snapshot;
@@ -38,8 +45,11 @@ struct MergeInput {
   // Throws CorruptDataError.
   bool is_legacy() const;
 
+  // An epoch has the bounds that its routers state in their manifests, and otherwise `configured`.
+  MergeBounds find_bounds(const Timing& configured) const;
+
   // A hash of the ids of the epoch's batches and manifests, of the previous epoch's batches, and if
-  // is_legacy() of the routing histories, and of the bounds in `timing`. Equal revisions have equal
+  // is_legacy() of the routing histories, and of find_bounds(timing). Equal revisions have equal
   // flows, on any replica. Throws CorruptDataError.
   uint64_t compute_revision(const Timing& timing) const;
 };

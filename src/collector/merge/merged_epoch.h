@@ -35,6 +35,10 @@ class MergedEpoch {
 
   Epoch get_epoch() const { return input_.get_epoch(); }
   EpochIdentity get_identity() const { return input_.get_identity(); }
+  // See kStatedTimingBounds.
+  uint64_t get_named_bounds(const Timing& configured) const {
+    return input_.find_bounds(configured).named_bounds;
+  }
   const EpochSnapshot& get_snapshot() const { return *input_.snapshot; }
   const SharedBytes& get_overlay() const { return overlay_; }
   // See MergeInput::compute_revision.

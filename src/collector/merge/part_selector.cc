@@ -21,10 +21,11 @@ IndependentSetSolver::VertexSet get_rank_bit(size_t rank) {
 }  // namespace
 
 PartSelector::PartSelector(const Timing& timing, Epoch epoch, PathPredicate legacy_paths,
-                           UpgradedEpochs upgraded)
+                           UpgradedEpochs upgraded, bool has_changed_bounds)
     : timing_(timing),
       epoch_(epoch),
       upgraded_(upgraded),
+      has_changed_bounds_(has_changed_bounds),
       prover_(timing, epoch, std::move(legacy_paths)) {}
 
 void PartSelector::select_parts(std::span<MergePart> parts, std::span<MergePart> previous_parts,
@@ -111,13 +112,17 @@ bool PartSelector::has_untranslated_packets(PartPointers& removed, std::span<con
 void PartSelector::find_eligible_parts(std::span<MergePart> parts, Epoch epoch,
                                        PartPointers& eligible) {
   eligible.clear();
+  // Under other bounds, the previous epoch may count any of its parts.
+  const bool are_all_eligible = has_changed_bounds_ && epoch != epoch_;
   bool has_all_ttls = true;
   for (MergePart& part : parts) {
-    if (prover_.is_clock_unusable(part.clock_error_us) || is_translation(part.context)) continue;
+    if ((prover_.is_clock_unusable(part.clock_error_us) && !are_all_eligible) ||
+        is_translation(part.context))
+      continue;
     eligible.push_back(&part);
     has_all_ttls = has_all_ttls && part.ttl.is_known();
   }
-  if (eligible.size() <= 1 || prover_.is_legacy()) return;
+  if (eligible.size() <= 1 || prover_.is_legacy() || are_all_eligible) return;
   if (has_all_ttls) return prefer_first_pass(epoch, eligible);
   // Any other epoch may have been merged by the legacy rules, for which all parts are eligible.
   if (epoch == epoch_ ? upgraded_.current : upgraded_.previous) prefer_last_owner(epoch, eligible);

@@ -23,9 +23,10 @@ struct UpgradedEpochs {
 // Not thread-safe.
 class PartSelector {
  public:
-  // `legacy_paths` is as for PartProver.
+  // `legacy_paths` is as for PartProver. With `has_changed_bounds`, the previous epoch is merged
+  // with another `timing`.
   PartSelector(const Timing& timing, Epoch epoch, PathPredicate legacy_paths = {},
-               UpgradedEpochs upgraded = {});
+               UpgradedEpochs upgraded = {}, bool has_changed_bounds = false);
 
   const PartProver& get_prover() const { return prover_; }
 
@@ -57,6 +58,7 @@ class PartSelector {
   Timing timing_;
   Epoch epoch_;
   UpgradedEpochs upgraded_;
+  bool has_changed_bounds_;
   PartProver prover_;
   IndependentSetSolver solver_;
   std::vector<IndependentSetSolver::Vertex> vertices_;

@@ -22,17 +22,18 @@ struct RunEpoch {
   EpochIdentity identity;
   // These three are those of the merge whose results the run has.
   uint64_t revision = 0;
-  uint64_t timing_bounds = 0;  // A result of pack_timing_bounds.
+  uint64_t timing_bounds = 0;  // See kStatedTimingBounds.
   uint64_t merge_rules_version = 0;
   uint64_t record_count = 0;
   uint64_t flow_count = 0;
   uint64_t flow_bytes = 0;  // The sum over its merged flows.
   uint64_t batch_count = 0;
 
-  // A merge assumes that the adjacent epochs have its bounds and rules, so any other result could
-  // count a packet that they count too.
+  // The merges of the adjacent epochs assume the current bounds and rules for this one, so any
+  // other result could count a packet that they count too.
   bool has_current_merge(const Timing& timing) const {
-    return timing_bounds == pack_timing_bounds(timing) && merge_rules_version == kMergeRulesVersion;
+    return are_bounds_current(timing_bounds, pack_timing_bounds(timing)) &&
+           merge_rules_version == kMergeRulesVersion;
   }
 };
 

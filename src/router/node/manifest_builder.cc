@@ -6,6 +6,7 @@
 #include "common/batch/flow_fingerprint.h"
 #include "common/protocol/format_versions.h"
 #include "common/protocol/manifest.h"
+#include "common/protocol/timing_bounds.h"
 
 namespace flowstitch::router {
 namespace {
@@ -110,6 +111,7 @@ pb::Manifest ManifestBuilder::describe_epoch(Epoch epoch, const Sampler& sampler
   for (const auto& entry : clock_errors_us_)
     clock_error_us = std::max(clock_error_us, entry.second);
   manifest.set_clock_error_us(clock_error_us);
+  manifest.set_timing_bounds(pack_timing_bounds(timing_));
 
   const std::set<uint32_t> earlier_hops(earlier_.observed_hops().begin(),
                                         earlier_.observed_hops().end());

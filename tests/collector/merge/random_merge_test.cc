@@ -15,6 +15,7 @@
 #include "common/flow/translation.h"
 #include "common/protocol/translated_prefixes.h"
 #include "tests/collector/merge/merged_rows.h"
+#include "tests/support/bounds_manifest.h"
 #include "tests/support/memory_object_store.h"
 #include "tests/support/record_builder.h"
 #include "tests/support/run_candidates.h"
@@ -272,6 +273,29 @@ TEST(RandomMergeTest, CountsNoPacketTwiceAcrossAChangeOfTheBounds) {
   EXPECT_EQ(count_flows_with_repeated_packets(kWiderTiming, kWiderTiming), 0);
   EXPECT_EQ(count_flows_with_repeated_packets(kShortTiming, kWiderTiming), 0);
   EXPECT_EQ(count_flows_with_repeated_packets(kWiderTiming, kShortTiming), 0);
+}
+
+// The epochs alternate between two bounds. Each is merged by a collector with its own, which then
+// changes to the other ones.
+TEST(RandomMergeTest, EpochsKeepTheirStatedBoundsAndCountNoPacketTwice) {
+  constexpr std::array kTimings = {kShortTiming, Timing{60, 4, 2}};
+  for (uint64_t seed = 0; seed < 80; ++seed) {
+    SCOPED_TRACE(seed);
+    RandomNetwork network(seed);
+    std::map<FlowKey, Counters> totals;
+    for (Epoch epoch = kFirstEpoch - 1; epoch < kFirstEpoch + kEpochCount; ++epoch) {
+      const Timing& timing = kTimings[(epoch + seed) % 2];
+      network.store.write_quorum(make_bounds_manifest(epoch, timing));
+      if (epoch < kFirstEpoch) continue;
+      const MergeInput input{network.store.read_local(epoch), network.store.read_local(epoch - 1)};
+      const std::string overlay = merge_epoch(input, timing, {});
+      ASSERT_TRUE(overlay == merge_epoch(input, kTimings[(epoch + seed + 1) % 2], {}));
+      for (const FlowRow& flow :
+           read_rows(MergedEpoch(input, SharedBytes(overlay)), RowKind::kFlows))
+        add_counters(flow.counters, totals[flow.key]);
+    }
+    for (const auto& [key, total] : totals) ASSERT_EQ(std::popcount(total.bytes), total.packets);
+  }
 }
 
 // A revision names one result in every release. The digest is from a merger without KeyJoiner's
