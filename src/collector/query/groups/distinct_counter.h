@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <span>
 #include <vector>
@@ -30,11 +31,15 @@ class DistinctCounter {
   uint32_t get_count(size_t group_index) const {
     return group_index < counts_.size() ? counts_[group_index] : 0;
   }
-  GroupedValues list_values() const;
+  // Passes all values, in parts of a bounded size.
+  void visit_values(const std::function<void(const GroupedValues& values)>& visit) const;
   size_t get_allocated_bytes() const;
 
  private:
   struct ValueSets;
+
+  // Moves the dense ranges of the narrow values from their hash set to bitmaps.
+  void convert_dense_ranges();
 
   std::unique_ptr<ValueSets> sets_;
   std::vector<uint32_t> counts_;  // By group index.

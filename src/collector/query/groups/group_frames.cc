@@ -51,9 +51,10 @@ void write_group_frames(const GroupTable& table, const ByteSink& sink) {
   for (size_t stripe = 0; stripe < GroupTable::kStripeCount; ++stripe) {
     write_array_frames(FrameType::kGroups, table.get_entries(stripe),
                        table.get_layout().get_entry_size(), sink);
-    const GroupedValues values = table.list_values(stripe);
-    write_array_frames(FrameType::kNarrowValues, std::span(values.narrow), 1, sink);
-    write_array_frames(FrameType::kWideValues, std::span(values.wide), 1, sink);
+    table.get_distinct(stripe).visit_values([&](const GroupedValues& values) {
+      write_array_frames(FrameType::kNarrowValues, std::span(values.narrow), 1, sink);
+      write_array_frames(FrameType::kWideValues, std::span(values.wide), 1, sink);
+    });
   }
 }
 

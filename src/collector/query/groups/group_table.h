@@ -42,7 +42,7 @@ class GroupTable {
   std::span<const uint64_t> get_entries(size_t stripe) const {
     return stripes_[stripe].entries.get_entries();
   }
-  GroupedValues list_values(size_t stripe) const { return stripes_[stripe].distinct.list_values(); }
+  const DistinctCounter& get_distinct(size_t stripe) const { return stripes_[stripe].distinct; }
 
   // Visits the groups that have enough distinct values, and returns their count. With `top_rows`,
   // it may skip the visit of those that would not be kept.
