@@ -1,3 +1,4 @@
+#include "common/protocol/timing_bounds.h"
 #include "tests/router/node/router_fixture.h"
 
 namespace flowstitch::router {
@@ -299,6 +300,7 @@ TEST_F(RouterTest, AForwardClockStepLowersTheClaimOfEverySkippedEpoch) {
   run_tick(16'000);
   for (const size_t index : {0, 1, 2}) EXPECT_EQ(get_manifest(index).clock_error_us(), 8'000'000);
   EXPECT_EQ(get_manifest(3).clock_error_us(), kTiming.clock_error_us);
+  EXPECT_EQ(get_manifest(0).timing_bounds(), pack_timing_bounds(kTiming));
 }
 
 TEST_F(RouterTest, ExportsNoManifestsForManyEpochsThatAClockStepSkips) {
