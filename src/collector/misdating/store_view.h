@@ -43,6 +43,7 @@ class StoreView final : public ObjectStore {
   EpochSnapshotPointer load_batches(const EpochSnapshotPointer& snapshot) override {
     return store_.load_batches(snapshot);
   }
+  bool should_restore_epoch(Epoch epoch) override { return store_.should_restore_epoch(epoch); }
   // Runs hold only correctly dated records.
   std::vector<std::string> list_saved_runs(Epoch first, Epoch last) override {
     return dating_ == Dating::kCorrect ? store_.list_saved_runs(first, last)

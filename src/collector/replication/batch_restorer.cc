@@ -13,6 +13,10 @@ namespace {
 constexpr Epoch kMinScannedEpochCount = 3;
 // A merge reads two epochs, whatever their size.
 constexpr size_t kMinCachedEpochCount = 2;
+// Restoring an epoch of an hour costs about a tenth of a scan, so fewer would save little.
+constexpr Epoch kMinSharingEpochCount = 3;
+// Several readers may be at different epochs.
+constexpr size_t kMaxScannedEpochCount = 16;
 
 bool has_stubs(const EpochSnapshot& snapshot) {
   return std::ranges::any_of(snapshot.objects, [](const StoredObject& object) {
@@ -62,6 +66,22 @@ EpochSnapshotPointer BatchRestorer::load_batches(const EpochSnapshotPointer& sna
   }
 }
 
+bool BatchRestorer::should_restore_epoch(Epoch epoch) {
+  const std::vector<RunName> names = store_.get_runs().list_runs(epoch, epoch);
+  const std::scoped_lock lock(cache_mutex_);
+  const auto is_scanned = [&](Epoch other) {
+    return std::ranges::count(scanned_epochs_, other) > 0;
+  };
+  if (!is_scanned(epoch)) scanned_epochs_.push_front(epoch);
+  scanned_epochs_.resize(std::min(scanned_epochs_.size(), kMaxScannedEpochCount));
+  if (names.empty() || !is_scanned(epoch - 1) || !is_scanned(epoch - 2)) return false;
+  if (std::ranges::count(cache_, epoch, &CachedEpoch::epoch) > 0) return true;
+  if (std::min(count_cacheable_epochs(names[0]), names[0].last + 1 - epoch) < kMinSharingEpochCount)
+    return false;
+  next_epoch_ = epoch;
+  return true;
+}
+
 bool BatchRestorer::fill_from_cache(EpochSnapshot& snapshot) {
   const std::scoped_lock lock(cache_mutex_);
   const auto cached = std::ranges::find(cache_, snapshot.epoch, &CachedEpoch::epoch);
@@ -81,10 +101,14 @@ void BatchRestorer::restore_from_run(const RunName& name, EpochSnapshot& snapsho
   add_to_cache(batches);
 }
 
+Epoch BatchRestorer::count_cacheable_epochs(const RunName& name) const {
+  const uint64_t epoch_bytes = name.page_count * kRunPageSize / (name.last - name.first + 1) + 1;
+  return std::max<Epoch>(options_.max_cached_bytes / epoch_bytes, 2) - 1;
+}
+
 // A reader that continues after the last scan gets as many epochs as the cache holds.
 Epoch BatchRestorer::choose_last_epoch(const RunName& name, Epoch epoch) const {
-  const uint64_t epoch_bytes = name.page_count * kRunPageSize / (name.last - name.first + 1) + 1;
-  const Epoch max_count = std::max<Epoch>(options_.max_cached_bytes / epoch_bytes, 2) - 1;
+  const Epoch max_count = count_cacheable_epochs(name);
   const Epoch count = epoch == next_epoch_ ? max_count : std::min(max_count, kMinScannedEpochCount);
   return std::min(name.last, epoch + count - 1);
 }

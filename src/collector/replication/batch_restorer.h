@@ -1,5 +1,7 @@
 #pragma once
 
+#include <atomic>
+#include <deque>
 #include <list>
 
 #include "collector/replication/local_store.h"
@@ -25,6 +27,8 @@ class BatchRestorer {
 
   // See ObjectStore::load_batches.
   EpochSnapshotPointer load_batches(const EpochSnapshotPointer& snapshot);
+  // See ObjectStore::should_restore_epoch.
+  bool should_restore_epoch(Epoch epoch);
 
  private:
   struct CachedEpoch {
@@ -35,17 +39,19 @@ class BatchRestorer {
 
   bool fill_from_cache(EpochSnapshot& snapshot);
   void restore_from_run(const RunName& name, EpochSnapshot& snapshot);
+  Epoch count_cacheable_epochs(const RunName& name) const;
   Epoch choose_last_epoch(const RunName& name, Epoch epoch) const;
   void add_to_cache(std::span<const StoredObject> batches);
 
   LocalStore& store_;
   const RestoreOptions options_;
 
-  std::mutex scan_mutex_;  // One scan runs at a time. Guards the next member.
-  Epoch next_epoch_ = 0;   // After those of the last scan.
+  std::mutex scan_mutex_;              // One scan runs at a time.
+  std::atomic<Epoch> next_epoch_ = 0;  // That a sequential reader needs next.
 
   std::mutex cache_mutex_;
-  std::list<CachedEpoch> cache_;  // Most recently used first.
+  std::list<CachedEpoch> cache_;      // Most recently used first.
+  std::deque<Epoch> scanned_epochs_;  // The latest arguments of should_restore_epoch.
 };
 
 }  // namespace flowstitch::collector

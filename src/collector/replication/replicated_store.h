@@ -41,6 +41,7 @@ class ReplicatedStore final : public ObjectStore {
   EpochSnapshotPointer load_batches(const EpochSnapshotPointer& snapshot) override {
     return restorer_.load_batches(snapshot);
   }
+  bool should_restore_epoch(Epoch epoch) override { return restorer_.should_restore_epoch(epoch); }
   std::vector<std::string> list_saved_runs(Epoch first, Epoch last) override;
   bool repair_run_page(const std::string& path, uint64_t page_index) override;
   std::string get_cache_directory(Epoch epoch) override;

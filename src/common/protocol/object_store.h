@@ -136,6 +136,9 @@ class ObjectStore {
   virtual EpochSnapshotPointer load_batches(const EpochSnapshotPointer& snapshot) {
     return snapshot;
   }
+  // Call it before a scan of a whole saved run for one epoch. If true, the reader continues such
+  // scans of the preceding epochs, and load_batches shares one scan with the following ones.
+  virtual bool should_restore_epoch(Epoch /*epoch*/) { return false; }
 
   // The paths of the saved runs that overlap [first, last]. Opens no file. One hour may have two
   // runs, and a run may be deleted at any time, after which another call lists its successor.

@@ -99,7 +99,8 @@ class RunScan {
       for (const Epoch epoch : run.epochs) record_count += run.run->find_epoch(epoch)->record_count;
       try {
         SearchPlan plan = search_.plan_search(*run.run);
-        if (run.is_saved || plan.estimated_row_count < record_count) {
+        if (run.is_saved ? !should_restore_batches(run, plan)
+                         : plan.estimated_row_count < record_count) {
           scanner_.progress->add_step(plan.tasks.empty() ? static_cast<double>(run.epochs.size())
                                                          : 0);
           hour.runs.push_back({std::move(run), std::move(plan.tasks)});
@@ -110,6 +111,13 @@ class RunScan {
       }
       hour.return_epochs(run);
     }
+  }
+
+  // An export reads one whole epoch after another, and each would decode the whole hour.
+  bool should_restore_batches(const OpenRun& run, const SearchPlan& plan) const {
+    return source_.range.first == source_.range.last && !scanner_.may_end_early &&
+           plan.estimated_row_count >= run.run->get_row_count(RunOrder::kByServer) &&
+           scanner_.store.should_restore_epoch(source_.range.first);
   }
 
   // No peer repairs a derived run, and the batches can replace it only until its first row has been
