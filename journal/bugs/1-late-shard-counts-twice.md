@@ -53,3 +53,7 @@ stolen router key must not be able to stop a shard.
 copy and the first epoch, cannot tell that from a deployment without the addition, in which they must save. Once they have saved an
 unsplit batch, the informed routers' batches can only be lost or doubled, unless flows move between shards.
 `CopiedShardTest.ReplicasThatAreCutOffSinceBeforeTheCopySaveAnUnsplitBatch` expects that failure.
+
+## Closed by [one signed revision](../one-revision.md)
+
+A shard now exists only in an agreed revision, which follows its announcement; nodes ignore it in plain files. `RevisionTest.ShardExistsOnlyInAnAgreedRevision` and `tests/cluster/test_draft_shard.py` replace `CopiedShardTest`.

@@ -13,3 +13,7 @@ The collectors' signed revision alone is not enough, because they may be restore
 **Test.** The `RestoreTest` cases in `tests/common/revision/revision_test.cc`. `test_no_restore_undoes_a_rotation_a_revocation_or_a_renewal` in `tests/cluster/test_restores.py` restores each combination of the three backups. With release 0.5.0 it fails at the first, and all collectors then accept the revoked token. `TokenThatWasDistributedAndRemovedByCopiesReturns` expects the failure of the remaining case.
 
 **Cost:** Each node report grows by about 80 bytes per revocation. If 0.5.0 both distributed and revoked a token by copying only, nothing tells it from a token that was never distributed, and it returns: in both cases the backup has the token and no node has a trace of it. Revoking every such token would end those that were created and not yet published. A node that has not reported to any answering collector is not considered; `status` lists it once it reports.
+
+## Closed by [one signed revision](../one-revision.md)
+
+`publish` revokes each token of 0.5.0 that no collector accepts. One that was never distributed never worked, so nothing is lost. See `RestoreTest.TokenThatRelease5DistributedAndRemovedByCopiesStaysRevoked`.

@@ -9,3 +9,7 @@
 **Test.** `ProvenRevocationOfOneNodeIsRecovered` and `UnprovenReportOfOneNodeChangesNeitherAccessListNorHashKeys` in `tests/common/revision/revision_test.cc`. Both failed with the proofs and the message disabled. `RevocationWithoutProofOnOneNodeIsNotRecovered` expects the failure of the remaining case.
 
 **Cost:** A proof is a `[[revoked_key]]`, so that release 0.5.0 reads the file; its `revoked_keys` metric counts proofs too. An entry that 0.5.0 or an editor wrote has no proof. If only one node has it, it cannot be told from a compromised node's, so `publish` names it and exits with 1. The two reports are equal byte for byte, so a rule that accepted one would let any router revoke every collector for good.
+
+## Closed by [one signed revision](../one-revision.md)
+
+A copied revocation is now a signed revision, so one host suffices. An unsigned one stays in force on its host and no longer fails `publish`. See `RestoreTest.RevocationThatWasCopiedToOneHostIsRecovered` and `UnsignedRevocationStaysInForceOnItsHostOnly`.

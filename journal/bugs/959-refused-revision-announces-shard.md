@@ -16,3 +16,7 @@ administration directories. Storing the revision first would bring back bug 1. O
 
 **Cost:** None. A competing revision that arrives during the announcement still leaves it behind, as a lost quorum does in
 [bug 1](1-late-shard-counts-twice.md), and publishing again resolves both.
+
+## Closed by [one signed revision](../one-revision.md)
+
+The announcement names its revision, and the winner voids it. See `PublicationTest.RevisionThatLosesARaceLeavesOnlyAVoidAnnouncement` and `LateShardTest.AnnouncementIsVoidOnceAnotherRevisionHasWonItsNumber`.

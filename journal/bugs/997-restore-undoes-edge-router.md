@@ -8,3 +8,7 @@
 - **Still open:** No revision shows a change, or a retirement, that was distributed only by copying files. Reports have only a digest of the shared files, and that differs from the directory's in the same way before every ordinary `publish`. A fix needs the routers' history in the reports, and a way to tell a restore from a deliberate edit; it was not attempted. `OutdatedBackupTest.BackupUndoesAnEdgeRouterThatWasOnlyCopied` is expected to fail.
 
 **Cost:** After such a restore, the operator must copy the shared files back first.
+
+## Closed by [one signed revision](../one-revision.md)
+
+A copy is now a signed revision, which `publish` merges, and the collector checks the first revision against its plain files. See `RestoreTest.BackupDoesNotUndoAnEdgeRouterThatWasOnlyCopied` and `CopiedFilesTest`.

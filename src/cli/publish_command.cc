@@ -42,8 +42,14 @@ void add_publish_command(CLI::App& app) {
       .add_option("--timeout", options->timeout_seconds, "Seconds to wait for the running nodes")
       ->check(CLI::Range(0.0, 86400.0))
       ->capture_default_str();
-  command.add_flag("--force", options->is_forced,
-                   "Publish even if the cluster has a later revision than this directory");
+  command.add_flag(
+      "--force", options->is_forced,
+      "If another revision conflicts with this directory's edits, set the edits aside");
+  command.add_flag(
+      "--offline", options->is_offline,
+      "Contact no collector, and only write the file `revision`, to be copied by hand");
+  command.add_flag("--override-nodes", options->overrides_nodes,
+                   "Also replace revisions that nodes have and the collectors lack");
   command.callback([config_path, options] { run_publish(*config_path, *options); });
 }
 

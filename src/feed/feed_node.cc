@@ -55,7 +55,7 @@ std::unique_ptr<FeedSource> make_source(const FeedNodeOptions& options,
 }  // namespace
 
 void run_feed(const FeedNodeOptions& options) {
-  LoadedDeployment loaded = load_node_deployment(options.node.config_path);
+  LoadedDeployment loaded = load_node_deployment(options.node.config_path, {Role::kFeed});
   const Deployment& deployment = loaded.deployment;
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
   NodeRuntime runtime(deployment, {Role::kFeed}, options.node.runtime);

@@ -53,7 +53,7 @@ def test_publish_holds_no_lock_while_it_waits_for_a_collector(tmp_path):
         listener.settimeout(60)
         with listener.accept()[0], (tmp_path / "ca.crt").open() as lock:
             fcntl.flock(lock, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    assert "publishing needs one running collector" in result.result().stderr
+    assert "publishing needs two running collectors" in result.result().stderr
 
 
 def test_refused_publish_stores_no_table(tmp_path):

@@ -11,7 +11,14 @@ import tomllib
 from live_cluster import LiveCluster
 from live_network import poll_until
 
-SHARED_FILES = ["deployment.toml", "initial-topology.toml", "ca.crt", "etcd-ca.crt", "access.toml"]
+SHARED_FILES = [
+    "deployment.toml",
+    "initial-topology.toml",
+    "ca.crt",
+    "etcd-ca.crt",
+    "access.toml",
+    "revision",
+]
 
 
 class PublishedCluster(LiveCluster):

@@ -160,7 +160,7 @@ def test_missed_revision_does_not_undo_a_copied_revocation(cluster, tmp_path):
     directory = cluster.get_host_directory("collector-2")
     shutil.copy(tmp_path / "deployment/access.toml", directory)
     cluster.restart_nodes(["collector-2"])
-    marker = (tmp_path / "deployment/revision.toml").read_text()
+    marker = (tmp_path / "deployment/authority/revision.toml").read_text()
     poll_until(lambda: (directory / "nodes/collector-2/revision.toml").read_text() == marker)
     assert "[[token]]" not in (directory / "access.toml").read_text()
 

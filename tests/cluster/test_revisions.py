@@ -133,7 +133,7 @@ def replace_collector_and_renew_certificates_without_a_controller(cluster):
         )
     for name in cluster.processes:
         directory = cluster.get_host_directory(name)
-        for path in directory.glob("nodes/*/*"):
+        for path in set(directory.glob("nodes/*/*")) - set(directory.glob("nodes/*/revision.toml")):
             assert path.read_bytes() == (source / path.relative_to(directory)).read_bytes()
 
 

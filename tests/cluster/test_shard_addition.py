@@ -1,6 +1,7 @@
 """Adds a shard while the testbed replays traffic, and lets its oracle check every epoch."""
 
 import json
+import subprocess
 import time
 import tomllib
 from contextlib import ExitStack
@@ -20,7 +21,7 @@ EPOCH_COUNT = 5
 
 
 def write_scenario(directory):
-    """The collectors and routers restart in the first epoch, and so read the new configuration."""
+    """The collectors and routers restart in the first epoch, while the shard is published."""
     path = generate_scenario(directory, f"--epochs={EPOCH_COUNT}", routers=4, flows=1000)
     rows = [line.split(",") for line in (directory / "links.csv").read_text().splitlines()[1:]]
     for index in range(3):
@@ -48,6 +49,14 @@ def add_shard(cluster):
     for port, address in enumerate(addresses, find_free_ports()):
         text = text.replace(address, f"127.0.0.1:{port}")
     config_path.write_text(text)
+    command = [PROGRAM, "publish", "--timeout=0", f"--config={config_path}"]
+
+    def try_publish():
+        """Fails until two collectors run."""
+        subprocess.run(command, timeout=60)
+        return config_path.with_name("revision").exists()
+
+    wait_until(try_publish, 60)
     return cluster.first_epoch + 3
 
 

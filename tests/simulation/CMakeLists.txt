@@ -5,7 +5,7 @@ target_include_directories(simulation PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(simulation PUBLIC flowstitch_collector_billing
                       flowstitch_collector_compaction flowstitch_collector_index
                       flowstitch_collector_top flowstitch_collector_totals
-                      flowstitch_collector_versions
+                      flowstitch_collector_revisions flowstitch_collector_versions
                       flowstitch_controller_node flowstitch_feed flowstitch_router_node)
 
 if(FLOWSTITCH_SANITIZERS MATCHES address)

@@ -65,6 +65,7 @@ struct Cluster {
   WindowPacketCounts misdated_packet_counts;  // Another process may report their window.
   std::map<RouterId, router::StopRecord> stop_records;
   std::map<Epoch, pb::CoverageSummary> latest_summaries;
+  std::map<uint64_t, std::string> agreed_revisions;  // The changes that each includes, by number.
   std::set<uint16_t> pending_full_reads;  // Collectors that are to merge and check the whole run.
   std::set<uint16_t> pending_pipeline_checks;  // Likewise for their derived data.
 
@@ -94,6 +95,8 @@ void start_pipeline(Cluster& cluster, Process& process, collector::ArrivalNotifi
 void start_compaction(Cluster& cluster, Process& process, TaskExecutor& write_executor);
 // Adds the live view and a client of it to the collector in `process`.
 void start_live_view(Cluster& cluster, Process& process);
+// Adds a publisher of revisions to the collector in `process`.
+void start_publisher(Cluster& cluster, Process& process);
 void inject_live_view_bug(InjectedBug bug, Message& message);
 void forge_period_reply(Cluster& cluster, uint16_t receiver_index, Message& message);
 // Describes an unfinished compaction or repair. Empty if there is none.

@@ -247,6 +247,7 @@ void start_collector(Cluster& cluster, Process& process) {
       .set_shards(cluster.bug == InjectedBug::kLoneShards ? 0 : host.id.index,
                   cluster.bug == InjectedBug::kLoneShards ? ShardLayout() : cluster.storage.shards);
   process.add_component<Client>(cluster, process);
+  if (cluster.profile == Profile::kRevisions) start_publisher(cluster, process);
   if (cluster.profile == Profile::kPipeline) start_pipeline(cluster, process, arrivals);
   if (cluster.profile == Profile::kCompaction)
     start_compaction(cluster, process, environment.write_executor);

@@ -13,6 +13,7 @@ int main(int argument_count, char** arguments) {
                                                 {"several-feeds", Profile::kSeveralFeeds},
                                                 {"floods", Profile::kFloods},
                                                 {"live-view", Profile::kLiveView},
+                                                {"revisions", Profile::kRevisions},
                                                 {"storage", Profile::kStorage},
                                                 {"compaction", Profile::kCompaction},
                                                 {"totals", Profile::kTotals},
@@ -22,7 +23,7 @@ int main(int argument_count, char** arguments) {
     fmt::print(stderr,
                "usage: simulate FIRST_SEED SEED_COUNT "
                "[basic|pipeline|long-outage|site-outage|router-stops|shard-outage|several-feeds|"
-               "floods|live-view|storage|compaction|totals|clock-steps]\n");
+               "floods|live-view|revisions|storage|compaction|totals|clock-steps]\n");
     return 2;
   }
   const uint64_t first_seed = std::stoull(arguments[1]);

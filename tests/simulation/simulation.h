@@ -32,6 +32,7 @@ enum class Property {
   kKeptRecords,       // It saves all of its other records.
   kGrantedRecords,    // A router exports a flow only under a version that grants it.
   kAuditedRecords,    // It audits a flow as recorded only if it exports it.
+  kLinearRevisions,   // Each agreed revision includes the changes of all earlier ones.
   kLiveLowerBounds,   // The live view never has more packets than entered.
   kNamedLiveRouters,  // It names each router that has fewer.
   kSavedTotals,       // The long-term totals have every epoch that was retained, with its records.
@@ -70,6 +71,8 @@ enum class InjectedBug {
   kEarlyGrants,          // Routers grant the whole epoch, whatever a version states.
   kOverlappingGrants,    // Routers also grant the ranges that overlap on an earlier route.
   kAuditedStandby,       // Audit lists name every flow in the table as recorded.
+  kUnsharedBallots,      // A publisher sees no ballot of another.
+  kUnnamedAncestors,     // A restored directory's revision does not name its ancestors.
   kHiddenFloods,         // Manifests omit their flood prefixes.
   kMisnamedFloods,       // They name other addresses.
   kMisdatedLiveReports,  // Reports of the live view name the next window.
@@ -86,6 +89,7 @@ enum class Profile {
   kShardOutage,  // Like kBasic with two shards, of which one loses its quorum while routes change.
   kSeveralFeeds,  // Like kBasic with three feeds, more faults of them, and more link changes.
   kFloods,        // Adds floods to kBasic, which may begin during any fault.
+  kRevisions,     // Adds to kBasic: each collector has a publisher of revisions.
   kLiveView,      // Adds to kBasic: each collector has a client of the live view.
   kStorage,       // Adds to kBasic: several shards, an added shard, retention limits and orderly
                   // restarts.

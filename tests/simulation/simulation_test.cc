@@ -17,6 +17,7 @@ constexpr uint64_t kShardOutageSeedCount = 20;
 constexpr uint64_t kSeveralFeedsSeedCount = 30;
 constexpr uint64_t kFloodSeedCount = 30;
 constexpr uint64_t kLiveViewSeedCount = 30;
+constexpr uint64_t kRevisionSeedCount = 30;
 constexpr uint64_t kStorageSeedCount = 20;
 constexpr uint64_t kCompactionSeedCount = 40;
 constexpr uint64_t kPipelineSeedCount = 8;
@@ -125,6 +126,15 @@ TEST_F(SimulationTest, KeepsEveryPromiseDuringFloods) {
   EXPECT_TRUE(is_detected(InjectedBug::kHiddenFloods, Property::kCoverageHeld, kProfile));
   EXPECT_TRUE(is_detected(InjectedBug::kMisnamedFloods, Property::kCoverageHeld, kProfile));
   EXPECT_TRUE(is_detected(InjectedBug::kMisnamedFloods, Property::kWithinBudget, kProfile));
+}
+
+TEST_F(SimulationTest, RevisionsFormOneChainWhilePublishersCompete) {
+  constexpr Profile kProfile = Profile::kRevisions;
+  run_seeds(kRevisionSeedCount, kProfile,
+            {"won_publication", "lost_publication", "interrupted_publication", "recovered_revision",
+             "refused_branch"});
+  EXPECT_TRUE(is_detected(InjectedBug::kUnsharedBallots, Property::kLinearRevisions, kProfile));
+  EXPECT_TRUE(is_detected(InjectedBug::kUnnamedAncestors, Property::kLinearRevisions, kProfile));
 }
 
 TEST_F(SimulationTest, LiveViewIsExactOrNamesTheRouter) {

@@ -1,4 +1,4 @@
-// Internal to authority/: shared by secrets.cc and revocation.cc.
+// The certificates and shared secrets of the administration directory.
 #pragma once
 
 #include <filesystem>
@@ -18,6 +18,9 @@ inline bool is_etcd_certificate(const Deployment& deployment, const CertificateR
   return request.files.authority_path != deployment.get_authority_path();
 }
 
+// `text` is a PEM certificate of the authority of `request`.
+bool is_certificate_text_revoked(const Deployment& deployment, const CertificateRequest& request,
+                                 std::string_view text);
 // False if the certificate's file is absent.
 bool is_certificate_revoked(const Deployment& deployment, const CertificateRequest& request);
 

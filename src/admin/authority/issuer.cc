@@ -100,11 +100,14 @@ void create_authority(const std::string& common_name, const std::string& certifi
 
 void issue_certificate(const CertificateRequest& request) {
   const Authority issuer(request.files.authority_path, request.authority_key_path);
-  const auto key = load_or_create_key(request.files.key_path);
+  const Handle<X509> former = std::filesystem::exists(request.files.certificate_path)
+                                  ? read_certificate(request.files.certificate_path)
+                                  : Handle<X509>(nullptr, X509_free);
+  const auto key = former ? Handle<EVP_PKEY>(X509_get_pubkey(former.get()), EVP_PKEY_free)
+                          : load_or_create_key(request.files.key_path);
   const auto certificate =
       create_certificate(request.common_name, key.get(), kCertificateValidityDays);
-  if (request.keeps_serial_number && std::filesystem::exists(request.files.certificate_path)) {
-    const auto former = read_certificate(request.files.certificate_path);
+  if (request.keeps_serial_number && former) {
     check_result(X509_set_serialNumber(certificate.get(), X509_get_serialNumber(former.get())),
                  "set the serial number");
   }

@@ -22,7 +22,8 @@ struct CertificateRequest {
 void create_authority(const std::string& common_name, const std::string& certificate_path,
                       const std::string& key_path);
 
-// Writes a certificate. Keeps an existing private key, so a renewal replaces exactly one file.
+// Writes a certificate. A renewal keeps the public key, so it needs no private key and replaces
+// exactly one file.
 void issue_certificate(const CertificateRequest& request);
 
 // Whether the certificate exists, has not expired and names every one of request.hosts.

@@ -10,6 +10,7 @@
 #include "common/base/error.h"
 #include "common/base/file.h"
 #include "common/base/log.h"
+#include "common/config/pem.h"
 
 namespace flowstitch {
 namespace {
@@ -101,7 +102,7 @@ bool revoke_certificates(const Deployment& deployment, const CertificateRequest&
   edit_access_list(deployment, [&](AccessList& list) {
     for (const CertificateSummary& certificate : certificates) {
       if (list.revoked_keys.contains(certificate.key_digest)) continue;
-      add_proven_revocation(deployment, certificate.key_digest, get_owner_name(request), list);
+      list.add_revocations({{certificate.key_digest, get_owner_name(request)}});
       has_changed = true;
     }
   });
@@ -156,17 +157,22 @@ bool complete_replacement(const Deployment& deployment, const CertificateRequest
 
 }  // namespace
 
-bool is_certificate_revoked(const Deployment& deployment, const CertificateRequest& request) {
-  const std::string& path = request.files.certificate_path;
-  if (!fs::exists(path)) return false;
+bool is_certificate_text_revoked(const Deployment& deployment, const CertificateRequest& request,
+                                 std::string_view text) {
   if (is_etcd_certificate(deployment, request)) {
     const SerialNumbers revoked =
         load_etcd_revocations(deployment, get_authority_directory(deployment));
-    return std::ranges::any_of(parse_serial_numbers(read_file(path)),
+    return std::ranges::any_of(parse_serial_numbers(text),
                                [&](const std::string& number) { return revoked.contains(number); });
   }
+  const auto certificate = parse_certificate(text, request.files.certificate_path);
   return load_access_list(get_access_list_path(deployment.get_authority_path()))
-      .revoked_keys.contains(read_key_digest(path));
+      .revoked_keys.contains(compute_key_digest(certificate.get()));
+}
+
+bool is_certificate_revoked(const Deployment& deployment, const CertificateRequest& request) {
+  const std::string& path = request.files.certificate_path;
+  return fs::exists(path) && is_certificate_text_revoked(deployment, request, read_file(path));
 }
 
 std::string replace_node_key(const Deployment& deployment, const std::string& node_name) {
@@ -248,27 +254,11 @@ std::set<std::string> list_revoked_directories(const Deployment& deployment) {
   return directories;
 }
 
-std::string compute_revocation_proof(const Deployment& deployment, const std::string& digest,
-                                     const std::string& owner_name) {
-  const std::string key = read_optional_file(get_authority_directory(deployment) / "ca.key");
-  if (key.empty()) return "";
-  return compute_keyed_digest(key,
-                              fmt::format("flowstitch revocation\n{}\n{}", digest, owner_name));
-}
-
-void add_proven_revocation(const Deployment& deployment, const std::string& digest,
-                           const std::string& owner_name, AccessList& list) {
-  list.add_revocations({{digest, owner_name}});
-  const std::string proof = compute_revocation_proof(deployment, digest, owner_name);
-  if (!proof.empty()) list.revocation_proofs.insert(proof);
-}
-
 void revoke_named_token(const Deployment& deployment, const std::string& name) {
   edit_access_list(deployment, [&](AccessList& list) {
     const auto token = list.tokens.find(name);
     if (token == list.tokens.end()) throw InputError("no token is named '{}'", name);
-    const std::string digest = token->second.digest;  // The revocation erases `token`.
-    add_proven_revocation(deployment, digest, "token " + name, list);
+    list.add_revocations({{token->second.digest, "token " + name}});
   });
 }
 

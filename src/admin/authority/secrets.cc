@@ -14,7 +14,6 @@
 #include "common/base/file.h"
 #include "common/config/access_list.h"
 #include "common/config/certificate.h"
-#include "common/config/revision_marker.h"
 
 namespace flowstitch {
 namespace {
@@ -179,11 +178,6 @@ void update_node_directories(const Deployment& deployment) {
     write_etcd_config(deployment, index);
   }
   copy_shared_secrets(deployment);
-  for (NodeId node{Role::kController, 0}; node.index < deployment.controllers.size();
-       ++node.index) {
-    copy_secret(deployment, kKnownCertificatesFileName, deployment.get_node_directory(node));
-  }
-  mark_all_directories(deployment, read_revision_marker(deployment.directory));
 }
 
 void store_table(const Deployment& deployment, const std::string& file_name,

@@ -6,10 +6,12 @@
 #include <set>
 #include <string>
 
-#include "common/config/access_list.h"
 #include "common/config/secrets.h"
 
 namespace flowstitch {
+
+// In authority/ and in each revision: the certificates that a backup may lack.
+inline constexpr std::string_view kKnownCertificatesFileName = "known-certificates.crt";
 
 // Holds the authorities' keys and the originals of the shared secrets. No node needs it.
 std::filesystem::path get_authority_directory(const Deployment& deployment);
@@ -35,13 +37,6 @@ std::string replace_node_key(const Deployment& deployment, const std::string& no
 // those that an earlier replace_node_key missed, and returns the names of their owners.
 std::set<std::string> recover_certificates(const Deployment& deployment,
                                            const std::string& certificate_texts);
-
-// A keyed digest that only the holder of authority/ca.key can compute. Empty without that file.
-std::string compute_revocation_proof(const Deployment& deployment, const std::string& digest,
-                                     const std::string& owner_name);
-// Adds the revocation of a key or token to `list`, with its proof.
-void add_proven_revocation(const Deployment& deployment, const std::string& digest,
-                           const std::string& owner_name, AccessList& list);
 
 // The digests of the tokens that the directory had when release 0.5.0 last wrote it. That release
 // left no trace of a token that it revoked, so `publish` compares them with the cluster's once.

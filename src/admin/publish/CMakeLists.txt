@@ -1,1 +1,1 @@
-add_module(MODULES admin/setup common/api_client common/revision)
+add_module(MODULES admin/setup common/api_client common/revision PACKAGES absl_cleanup)

@@ -11,7 +11,6 @@
 #include <utility>
 #include <vector>
 
-#include "admin/publish/directory_recovery.h"
 #include "common/base/error.h"
 #include "common/base/sleep.h"
 #include "common/config/revision_marker.h"
@@ -24,7 +23,6 @@ namespace {
 constexpr std::chrono::seconds kMinorityTimeout(1);
 
 struct CollectorState {
-  uint64_t revision_number = 0;
   size_t reporting_node_count = 0;
   pb::NodeReports reports;
 };
@@ -32,38 +30,38 @@ struct CollectorState {
 CollectorState fetch_collector_state(const ApiClient& client, const std::stop_token& cancellation) {
   const auto revision =
       nlohmann::json::parse(client.fetch({.path = kRevisionPath, .cancellation = cancellation}));
-  CollectorState state{revision.at("revision"), revision.at("reporting_node_count")};
-  if (revision.contains("nodes_ahead")) {  // Release 0.5.0 lacks this field and the route.
-    state.reports = parse_proto<pb::NodeReports>(
-        client.fetch({.path = "/v1/revision/reports", .cancellation = cancellation}));
-  }
-  return state;
+  return {revision.at("reporting_node_count"),
+          parse_proto<pb::NodeReports>(
+              client.fetch({.path = "/v1/revision/reports", .cancellation = cancellation}))};
 }
 
-// At one revision number, a later report may have more hash keys and revocations, by a copy.
+// At one revision number, a later report may have more hash keys, by a copy.
 auto rank_report(const pb::NodeReport& report) {
-  return std::pair(get_known_revision_number(report),
-                   report.hash_key_ids_size() + report.revoked_keys().size());
+  return std::pair(get_known_revision(report).number, report.hash_key_ids_size());
 }
 
-void add_node_reports(const pb::NodeReports& reports, ClusterState& cluster) {
-  for (const auto& [node_id, report] : reports.reports()) {
-    cluster.newest_number = std::max(cluster.newest_number, get_known_revision_number(report));
-    pb::NodeReport& chosen = (*cluster.reports.mutable_reports())[node_id];
+void add_collector_answer(const pb::NodeReports& answer, const std::string& directory,
+                          ClusterState& cluster) {
+  if (!answer.revision().empty()) {
+    cluster.known.add_revision(std::make_shared<Revision>(answer.revision(), directory));
+  }
+  for (const auto& [node_id, report] : answer.reports()) {
+    pb::NodeReport& chosen = cluster.reports[node_id];
     if (rank_report(report) >= rank_report(chosen)) chosen = report;
   }
+  if (!answer.has_accepted_tokens()) return;
+  auto& digests = cluster.known.token_digests;
+  if (!digests) digests.emplace();
+  digests->insert(answer.accepted_tokens().digests().begin(),
+                  answer.accepted_tokens().digests().end());
 }
 
 }  // namespace
 
 std::vector<size_t> select_collectors(const std::map<size_t, size_t>& node_counts) {
-  size_t max_count = 0;
-  for (const auto& [index, count] : node_counts) max_count = std::max(max_count, count);
   std::vector<size_t> indexes;
   for (const auto& [index, count] : node_counts) {
-    if (count == max_count || (index < kReplicaCount && 2 * count > max_count)) {
-      indexes.push_back(index);
-    }
+    if (index < kReplicaCount) indexes.push_back(index);
   }
   std::ranges::stable_sort(indexes, std::greater{},
                            [&](size_t index) { return node_counts.at(index); });
@@ -92,16 +90,11 @@ ClusterState fetch_cluster_state(const Deployment& deployment) {
   }
   ClusterState cluster;
   std::map<size_t, size_t> node_counts;
-  uint64_t max_stored_number = 0;
   for (size_t index = 0; index < requests.size(); ++index) {
     try {
       const CollectorState state = requests[index].second.get();
-      add_node_reports(state.reports, cluster);
-      cluster.newest_number = std::max(cluster.newest_number, state.revision_number);
-      if (state.revision_number > max_stored_number && !state.reports.revision().empty()) {
-        max_stored_number = state.revision_number;
-        cluster.reports.set_revision(state.reports.revision());
-      }
+      add_collector_answer(state.reports, deployment.directory, cluster);
+      if (!state.reports.has_revision_log()) throw Error("collector-{} runs release 0.6.0", index);
       node_counts[index] = state.reporting_node_count;
     } catch (const Error& error) {
       cluster.failures += fmt::format("\n{}", error.what());
@@ -113,10 +106,26 @@ ClusterState fetch_cluster_state(const Deployment& deployment) {
   return cluster;
 }
 
+uint32_t find_max_used_key_id(const Deployment& deployment, const ClusterState& cluster,
+                              int64_t now_us) {
+  // An id that an earlier rotation chose in this way is less than the present time.
+  const auto time_based_id = static_cast<uint32_t>(now_us / kSecondUs);
+  uint32_t max_id = 0;
+  for (NodeId node{Role::kRouter, 0}; node.index < deployment.routers.size(); ++node.index) {
+    if (deployment.routers[node.index].retired_epoch) continue;
+    const auto report = cluster.reports.find(format_node_id(node));
+    if (report == cluster.reports.end() || report->second.hash_key_ids().empty())
+      return time_based_id;
+    max_id = std::max(max_id, std::ranges::max(report->second.hash_key_ids()));
+  }
+  return std::min(max_id, time_based_id);  // A compromised router must not exhaust the ids.
+}
+
 uint32_t synchronize_hash_keys(const std::string& config_path) {
   const ClusterState cluster = fetch_cluster_state(load_deployment(config_path));
-  return prepare_key_rotation(lock_deployment(config_path).deployment, cluster.reports,
-                              read_clock_us());
+  const LockedDeployment locked = lock_deployment(config_path);
+  merge_hash_keys(locked.deployment, cluster.known);
+  return find_max_used_key_id(locked.deployment, cluster, read_clock_us());
 }
 
 }  // namespace flowstitch::admin

@@ -136,8 +136,9 @@ Address allocate_address(const std::string& host, uint32_t& next_port) {
 void add_collectors(Deployment& deployment, const std::vector<std::string>& hosts,
                     Epoch first_epoch, uint32_t& next_port) {
   for (const std::string& host : hosts) {
-    deployment.collectors.push_back(
-        {allocate_address(host, next_port), allocate_address(host, next_port), first_epoch});
+    deployment.collectors.push_back({allocate_address(host, next_port),
+                                     allocate_address(host, next_port), first_epoch,
+                                     /*is_draft=*/first_epoch != 0});
   }
 }
 

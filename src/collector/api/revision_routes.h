@@ -17,7 +17,7 @@ nlohmann::ordered_json describe_revision(const ApiContext& context, const Revisi
 std::vector<std::string> list_routers_without_key(const Deployment& deployment,
                                                   const RevisionServer& server, uint32_t key_id);
 
-// GET and POST /v1/revision. Both arguments must outlive the routes.
-ApiRoutes make_revision_routes(const ApiContext& context, RevisionServer& server);
+// GET /v1/revision and its reports. Both arguments must outlive the routes.
+ApiRoutes make_revision_routes(const ApiContext& context, const RevisionServer& server);
 
 }  // namespace flowstitch::collector

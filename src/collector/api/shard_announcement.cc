@@ -21,18 +21,21 @@ ApiResponse save_announcement(const ApiContext& context, const ApiRequest& reque
     context.store.read_quorum_digests(kPermanentEpoch, kPermanentEpoch);
   } else {
     context.store.write_quorum(encode_shard_announcement(
-        {static_cast<uint16_t>(*shard_count), static_cast<Epoch>(*first_epoch)}));
+        {static_cast<uint16_t>(*shard_count), static_cast<Epoch>(*first_epoch),
+         static_cast<uint32_t>(request.get_integer("revision", 0, UINT32_MAX).value_or(0))}));
   }
   return {"{}\n"};
 }
 
 void send_announcement(const ApiContext& context, const ShardAnnouncement& announcement,
                        bool is_dry_run) {
-  const ApiRequest request{.method = "POST",
-                           .path = kAnnouncementPath,
-                           .parameters = {{"shard_count", std::to_string(announcement.shard_count)},
-                                          {"first_epoch", std::to_string(announcement.first_epoch)},
-                                          {"dry_run", is_dry_run ? "true" : "false"}}};
+  const ApiRequest request{
+      .method = "POST",
+      .path = kAnnouncementPath,
+      .parameters = {{"shard_count", std::to_string(announcement.shard_count)},
+                     {"first_epoch", std::to_string(announcement.first_epoch)},
+                     {"revision", std::to_string(announcement.revision_number)},
+                     {"dry_run", is_dry_run ? "true" : "false"}}};
   for (uint16_t shard = 0; shard < context.deployment.get_shard_count(); ++shard) {
     try {
       if (shard == context.get_local_shard()) {
@@ -51,32 +54,21 @@ void send_announcement(const ApiContext& context, const ShardAnnouncement& annou
 
 }  // namespace
 
-void announce_added_shards(const ApiContext& context, const Deployment& next) {
+void announce_added_shards(const ApiContext& context, const Deployment& next,
+                           uint32_t revision_number) {
   const size_t first_index = context.deployment.collectors.size();
   if (next.collectors.size() <= first_index) return;
   const ShardAnnouncement announcement{static_cast<uint16_t>(next.get_shard_count()),
-                                       next.collectors[first_index].first_epoch};
-  // An announcement cannot be withdrawn, so none is saved unless every shard has a quorum.
+                                       next.collectors[first_index].first_epoch, revision_number};
+  // Only another revision voids an announcement, so none is saved unless every shard has a quorum.
   send_announcement(context, announcement, /*is_dry_run=*/true);
   send_announcement(context, announcement, /*is_dry_run=*/false);
   if (next.timing.get_epoch(context.get_time_us()) >= announcement.first_epoch) {
     throw InputError(
         "first_epoch {} of the added collectors began during the request; uploads wait until you "
-        "raise it and publish again",
+        "publish again, with a later one",
         announcement.first_epoch);
   }
-}
-
-std::optional<Epoch> find_announced_first_epoch(const ApiContext& context) {
-  std::optional<Epoch> first_epoch;
-  const auto snapshot = context.store.read_local(kPermanentEpoch);
-  for (const StoredObject& object : snapshot->objects) {
-    if (object.id.kind != kShardAnnouncementKind) continue;
-    const ShardAnnouncement announcement = decode_shard_announcement(object.id);
-    if (announcement.shard_count <= context.deployment.get_shard_count()) continue;
-    first_epoch = std::max(first_epoch.value_or(0), announcement.first_epoch);
-  }
-  return first_epoch;
 }
 
 ApiRoutes make_shard_announcement_routes(const ApiContext& context) {
@@ -85,6 +77,7 @@ ApiRoutes make_shard_announcement_routes(const ApiContext& context) {
            .summary = "Announce added shards to this shard, for other collectors",
            .parameters = {{"shard_count", "The number of shards after the addition", "integer"},
                           {"first_epoch", "The first epoch of the added shards", "integer"},
+                          {"revision", "The number of the revision that adds them", "integer"},
                           {"dry_run", "Only check that this shard has a quorum", "boolean"}},
            .handle = std::bind_front(save_announcement, std::cref(context)),
            .response_description = "An empty object, once two replicas have saved it"}};

@@ -1,3 +1,3 @@
 add_module(MODULES collector/billing collector/capacity collector/misdating collector/query
-                   collector/compaction collector/top collector/totals common/net
+                   collector/compaction collector/revisions collector/top collector/totals common/net
            TEST_MODULES admin/publish)

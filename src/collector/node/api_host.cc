@@ -20,7 +20,7 @@ ApiResponse run_route(const ApiRoute& route, const ApiRequest& request,
                       const std::function<ReplicaHealth()>& get_health) {
   const bool needs_store = !route.is_public && route.path != "/v1/status" &&
                            route.path != "/v1/replica" && route.path != "/v1/top" &&
-                           !route.path.starts_with("/v1/revision");
+                           !(route.path.starts_with("/v1/revision") && route.method == "GET");
   if (!needs_store) return route.handle(request);
   if (const std::string error = get_health().stall_error; !error.empty()) {
     throw UnavailableError("{}", error);

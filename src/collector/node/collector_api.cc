@@ -20,6 +20,7 @@
 #include "collector/node/route_tables.h"
 #include "collector/query/query_routes.h"
 #include "collector/query/route_rollup.h"
+#include "collector/revisions/publication.h"
 #include "collector/samples/sample_directory.h"
 #include "collector/top/top_routes.h"
 #include "collector/totals/totals_service.h"
@@ -167,6 +168,7 @@ class CollectorApi final : public ApiServices {
         make_timeline_routes(context_, timeline_),
         make_top_routes(deployment_, environment.top_subscriber, context_.get_time_us),
         make_revision_routes(context_, environment.revisions),
+        make_publication_routes(context_, environment.revisions),
         make_shard_announcement_routes(context_),
         route_tables_.make_routes(),
         make_coverage_peer_routes(context_, merge_service_, periods_),

@@ -12,7 +12,6 @@
 #include "collector/merge/merge_service.h"
 #include "collector/misdating/store_view.h"
 #include "collector/node/api_host.h"
-#include "collector/node/shard_confirmation.h"
 #include "collector/node/stored_revision.h"
 #include "collector/replication/directory_identity.h"
 #include "collector/replication/replicated_store.h"
@@ -22,6 +21,7 @@
 #include "common/base/parallel.h"
 #include "common/net/node_clock.h"
 #include "common/net/worker_executor.h"
+#include "common/revision/admission.h"
 #include "common/revision/follower.h"
 #include "common/revision/server.h"
 #include "common/storage/monitored_disk.h"
@@ -80,15 +80,16 @@ ReplicaHealth read_health(const Replica& replica, const MonitoredDisk& disk) {
 void run_collector(const CollectorNodeOptions& options) {
   retain_freed_memory();
   limit_heap_arenas(kHeapArenaCount);
-  const LoadedDeployment loaded = load_node_deployment(options.node.config_path);
+  const NodeId self{Role::kCollector, options.index};
+  LoadedDeployment loaded = load_node_deployment(options.node.config_path, self);
   const Deployment& deployment = loaded.deployment;
   const Timing& timing = deployment.timing;
   const size_t thread_count = (get_usable_core_count(2 * kMaxIngestThreadCount) + 1) / 2;
   RuntimeOptions runtime_options = options.node.runtime;
   if (thread_count >= kMinConnectionThreadCount)
     runtime_options.connection_thread_count = thread_count;
-  const NodeId self{Role::kCollector, options.index};
   NodeRuntime runtime(deployment, self, runtime_options);
+  if (!wait_for_published_shard(runtime, self, loaded)) return;
   MonitoredDisk disk(open_disk(options.node.data_directory));
   NodeClock clock(runtime, deployment, self, options.node);
   ArrivalNotifier arrivals;
@@ -114,9 +115,8 @@ void run_collector(const CollectorNodeOptions& options) {
   WorkerExecutor verify_executor(runtime);
   PausableExecutor pausable_scrub_executor(scrub_executor, close_pause.get_pause());
   PausableExecutor pausable_verify_executor(verify_executor, close_pause.get_pause());
-  const Epoch first_shard_epoch = deployment.collectors.at(options.index).first_epoch;
   Replica replica({options.index, timing, maintenance, deployment.get_shard_layout(),
-                   /*is_shard_confirmed=*/first_shard_epoch == 0},
+                   loaded.get_agreed_number()},
                   {runtime.get_transport(), local_store, write_executor, pausable_scrub_executor,
                    copy_executor},
                   runtime.get_time_us());
@@ -137,7 +137,6 @@ void run_collector(const CollectorNodeOptions& options) {
   StoreView dated_store(store, Dating::kCorrect);
   StoreView misdated_store(store, Dating::kMisdated);
   RevisionServer revisions(deployment, self, options.node.data_directory, runtime.get_transport());
-  ShardConfirmation shard_confirmation(options.index, first_shard_epoch, revisions, replica);
   Timeline timeline(timing);
   TopSubscriber top_subscriber(runtime.get_transport());
   std::optional<PhaseTimer> phase_timer;  // Once the time is admitted.
@@ -167,9 +166,8 @@ void run_collector(const CollectorNodeOptions& options) {
   const auto apply_deployment = [&](const LoadedDeployment& next) {
     // The replica refuses reads once a shard that it lacks is in use, which protects the services.
     if (!api->apply_deployment(next)) return false;
-    replica.set_shards(next.deployment.get_shard_layout());
+    replica.set_shards(next.deployment.get_shard_layout(), next.get_agreed_number());
     versions.set_shards(options.index, next.deployment.get_shard_layout());
-    shard_confirmation.set_first_epoch(next.deployment.collectors.at(options.index).first_epoch);
     return true;
   };
   RevisionFollower follower(loaded, self, runtime, apply_deployment, &revisions);
@@ -181,7 +179,7 @@ void run_collector(const CollectorNodeOptions& options) {
   });
   runtime.post_task([&] { store.open(); });
   runtime.run({&clock.get_agreement(), &replica, &compactor, &versions, &*api, &revisions,
-               &follower, &shard_confirmation, &timeline, &top_subscriber},
+               &follower, &timeline, &top_subscriber},
               kCollectorTickUs);
 
   store.close();

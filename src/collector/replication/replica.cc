@@ -13,7 +13,6 @@ Replica::Replica(const ReplicaOptions& options, const ReplicaEnvironment& enviro
                  int64_t now_us)
     : timing_(options.timing),
       shard_(options.collector_index / kReplicaCount),
-      is_shard_confirmed_(options.is_shard_confirmed),
       transport_(environment.transport),
       store_(environment.store),
       writer_(store_, environment.write_executor, get_retry_interval_us(timing_),
@@ -30,14 +29,14 @@ Replica::Replica(const ReplicaOptions& options, const ReplicaEnvironment& enviro
       catch_up_(timing_, store_, peers_),
       read_error_repair_(timing_, store_, peers_),
       witness_(timing_, store_, peers_) {
-  set_shards(options.shards);
+  set_shards(options.shards, options.revision_number);
   peers_.raise_own_incarnation(std::max<int64_t>(now_us, 1));
   add_sessions(anti_entropy_sessions_, SyncMode::kAntiEntropy, 0, kLastEpoch);
 }
 
-void Replica::set_shards(const ShardLayout& shards) {
+void Replica::set_shards(const ShardLayout& shards, uint64_t revision_number) {
   shards_ = shards;
-  routers_with_more_shards_.clear();
+  revision_number_ = revision_number;
   store_.set_first_stored_epoch(std::max(shards_.first_epochs.at(shard_), kFirstTimedEpoch + 1) -
                                 1);
 }
@@ -69,7 +68,6 @@ void Replica::handle_tick(int64_t now_us) {
         is_new_epoch ? get_retry_interval_us(timing_) : timing_.epoch_us / 4;
     if (session.is_finished() && (is_new_vote || idle_us >= interval_us)) session.restart();
   }
-  announce_configured_shards(now_us);
   credits_.expire_credits(now_us);
   update_refill_start(now_us);
   advance_all(now_us);
@@ -161,22 +159,10 @@ void Replica::update_announced_shard_count(Epoch next_epoch) {
     }
   }
   announced_shard_count_ = 0;
-  for (const auto& [shard_count, first_epoch] : announcements_) {
+  for (const auto& [shard_count, first_epoch, revision_number] : announcements_) {
+    if (revision_number != 0 && revision_number <= revision_number_) continue;
     if (shard_count <= shards_.get_shard_count() || first_epoch > next_epoch) continue;
     announced_shard_count_ = std::max(announced_shard_count_, shard_count);
-  }
-}
-
-void Replica::save_announcement(int64_t now_us, const ShardAnnouncement& announcement) {
-  const auto [id, content] = encode_shard_announcement(announcement);
-  writer_.add_object(now_us, id, content, compute_checksum(content.view()));
-}
-
-// Files that are copied instead of published come without an announcement. The peers copy this one.
-void Replica::announce_configured_shards(int64_t now_us) {
-  for (const Epoch first_epoch : shards_.first_epochs) {
-    if (first_epoch <= shards_.first_epochs[shard_]) continue;
-    save_announcement(now_us, {shards_.get_shard_count(first_epoch), first_epoch});
   }
 }
 

@@ -21,7 +21,7 @@ struct ReplicaOptions {
   Timing timing;
   MaintenanceOptions maintenance;
   ShardLayout shards;
-  bool is_shard_confirmed = true;  // See Replica::confirm_shard.
+  uint64_t revision_number = 0;  // See Replica::set_shards.
 };
 
 // The references must outlive the replica, and the executors must stop before it is destroyed.
@@ -49,12 +49,9 @@ class Replica final : public StateMachine {
   // `handle_end` once, when that has succeeded or timed out.
   void start_handover(std::function<void()> handle_end);
 
-  // `shards` has the former shards, and possibly more. One that is not in use may have been
-  // postponed.
-  void set_shards(const ShardLayout& shards);
-  // The first epoch of this replica's shard is final. Until then, it neither accepts uploads nor
-  // serves timed epochs, because it cannot tell its own epochs from its copy of their predecessor.
-  void confirm_shard() { is_shard_confirmed_ = true; }
+  // `shards` has the former shards, and possibly more. They are those of the agreed revision with
+  // `revision_number`, which voids the announcements of its competitors.
+  void set_shards(const ShardLayout& shards, uint64_t revision_number = 0);
 
   // `handler` gets a peer's answers for the batches that a run has replaced, and has them written.
   void set_stub_handler(std::function<void(const pb::StubCopy&)> handler) {
@@ -89,8 +86,6 @@ class Replica final : public StateMachine {
   bool is_caught_up(Epoch first, Epoch last) const;
   void update_shared_state(int64_t now_us);
   void update_announced_shard_count(Epoch next_epoch);
-  void save_announcement(int64_t now_us, const ShardAnnouncement& announcement);
-  void announce_configured_shards(int64_t now_us);
   bool lacks_added_shard() const;
   void expire_epochs(Epoch open_epoch);
   void handle_losses();
@@ -104,7 +99,6 @@ class Replica final : public StateMachine {
   void request_content(int64_t now_us, NodeId writer, const ObjectId& id, uint32_t size);
   void grant_credits(int64_t now_us);
   void refuse_malformed_uploads(const std::set<ObjectId>& ids);
-  void announce_uploaded_shard(int64_t now_us, const ObjectId& id, const pb::Upload& upload);
   bool has_same_shards(const ObjectId& id, const pb::Upload& upload) const;
   bool has_other_first_epoch(const ObjectId& id, std::string_view content) const;
   bool is_deferred(int64_t now_us, const ObjectId& id);
@@ -132,11 +126,10 @@ class Replica final : public StateMachine {
   const Timing timing_;
   ShardLayout shards_;
   const uint16_t shard_;
-  bool is_shard_confirmed_;
+  uint64_t revision_number_ = 0;
   uint64_t permanent_digest_ = 0;  // When announcements_ was read.
   std::vector<ShardAnnouncement> announcements_;
   uint16_t announced_shard_count_ = 0;  // For the next epoch; 0 unless shards_ has fewer shards.
-  std::set<RouterId> routers_with_more_shards_;  // By their uploads, since the last set_shards.
   Transport& transport_;
   LocalStore& store_;
   ObjectWriter writer_;

@@ -84,10 +84,7 @@ std::optional<QuorumResult> Replica::get_read_result(int64_t now_us, const Quoru
   if (lacks_added_shard() && read.last != kPermanentEpoch) {
     return QuorumResult{
         "a shard has been added, which this collector's deployment.toml still lacks; see "
-        "`flowstitch status`, or publish the addition again"};
-  }
-  if (!is_shard_confirmed_ && read.last >= kFirstTimedEpoch) {
-    return QuorumResult{"this collector has not received the revision that adds its shard"};
+        "`flowstitch status`, or publish again"};
   }
   if (read.is_premature) {
     return QuorumResult{fmt::format(

@@ -91,7 +91,6 @@ void Replica::answer_upload(int64_t now_us, NodeId source, const ObjectId& id,
   }
   if (!stored && !writer_.is_pending(id)) {
     if (!has_same_shards(id, upload)) {
-      announce_uploaded_shard(now_us, id, upload);
       return send_upload_reply(source, id, pb::UploadReply::DEFERRED,
                                shards_.get_shard_count(id.epoch + 1));
     }
@@ -165,18 +164,6 @@ void Replica::refuse_malformed_uploads(const std::set<ObjectId>& ids) {
   });
 }
 
-// The files may have been copied to routers but to no replica. It takes two routers, so that one
-// wrong file or stolen key cannot stop the shard.
-void Replica::announce_uploaded_shard(int64_t now_us, const ObjectId& id,
-                                      const pb::Upload& upload) {
-  constexpr size_t kMinRouterCount = 2;
-  const uint16_t known_count = shards_.get_shard_count();
-  if (!is_router_object(id) || upload.shard_count() <= known_count || lacks_added_shard()) return;
-  routers_with_more_shards_.insert(id.source);
-  if (routers_with_more_shards_.size() < kMinRouterCount) return;
-  save_announcement(now_us, {static_cast<uint16_t>(known_count + 1), id.epoch + 1});
-}
-
 // Routers that divide an epoch's flows differently would store one flow on two shards, where no
 // merge removes the duplicate. A feed that lacks a shard would not send it the routing history.
 // The writer waits until it or this replica has applied the revision that adds the shard.
@@ -201,7 +188,6 @@ bool Replica::has_other_first_epoch(const ObjectId& id, std::string_view content
 }
 
 bool Replica::is_deferred(int64_t now_us, const ObjectId& id) {
-  if (!is_shard_confirmed_) return true;
   // A restarted replica does not catch up on later epochs, so none may be acknowledged early.
   if (id.epoch > timing_.get_epoch(now_us + timing_.get_guard_us())) return true;
   // The writers keep their objects until `reset-clock` has removed a marker from a wrong time.

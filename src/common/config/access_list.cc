@@ -14,7 +14,7 @@
 namespace flowstitch {
 namespace {
 
-// Release 0.5.0 refuses unknown tables and keys, so a proof is a [[revoked_key]] of this node.
+// Release 0.6.0 wrote a [[revoked_key]] of this node beside each revocation. It revokes nothing.
 constexpr const char* kProofOwnerName = "proof";
 
 std::string get_digest(const toml::table& table) {
@@ -36,9 +36,7 @@ AccessList parse_access_list(const toml::table& root) {
   }
   std::map<std::string, std::string> revocations;
   for (const toml::table* key : get_tables(root, "revoked_key", {"node", "sha256"})) {
-    if (const std::string owner = get_string(*key, "node"); owner == kProofOwnerName) {
-      list.revocation_proofs.insert(get_digest(*key));
-    } else {
+    if (const std::string owner = get_string(*key, "node"); owner != kProofOwnerName) {
       revocations[get_digest(*key)] = owner;
     }
   }
@@ -52,11 +50,6 @@ void AccessList::add_revocations(const std::map<std::string, std::string>& revoc
   revoked_keys.insert(revocations.begin(), revocations.end());
   std::erase_if(tokens,
                 [&](const auto& entry) { return revoked_keys.contains(entry.second.digest); });
-}
-
-void AccessList::merge_revocations(const AccessList& other) {
-  add_revocations(other.revoked_keys);
-  revocation_proofs.insert(other.revocation_proofs.begin(), other.revocation_proofs.end());
 }
 
 std::string get_access_list_path(const std::string& authority_path) {
@@ -75,11 +68,9 @@ AccessList parse_access_list_text(const std::string& path, std::string_view text
 void save_access_list(const std::string& path, const AccessList& list) {
   std::ostringstream text;
   text << "format_version = " << kFormatVersion << '\n';
-  const auto write_revocation = [&](const std::string& node, const std::string& digest) {
+  for (const auto& [digest, node] : list.revoked_keys) {
     text << "\n[[revoked_key]]\n" << toml::table{{"node", node}, {"sha256", digest}} << '\n';
-  };
-  for (const auto& [digest, node] : list.revoked_keys) write_revocation(node, digest);
-  for (const std::string& proof : list.revocation_proofs) write_revocation(kProofOwnerName, proof);
+  }
   for (const auto& [name, token] : list.tokens) {
     text << "\n[[token]]\n"
          << toml::table{{"name", name},
@@ -97,6 +88,7 @@ struct AccessListWatcher::State {
   const std::string path;
   std::mutex mutex;
   std::shared_ptr<const AccessList> list;
+  std::optional<AccessList> published_list;
   std::optional<int64_t> read_us;  // By the monotonic clock.
   std::string last_error;          // A repeated error is logged once.
 };
@@ -108,6 +100,12 @@ AccessListWatcher::AccessListWatcher(const std::string& path) {
   std::shared_ptr<State>& state = states_by_path[path];
   if (!state) state = std::make_shared<State>(path);
   state_ = state;
+}
+
+void AccessListWatcher::set_published_list(const AccessList& list) {
+  const std::lock_guard lock(state_->mutex);
+  state_->published_list = list;
+  state_->read_us.reset();
 }
 
 std::shared_ptr<const AccessList> AccessListWatcher::get_list(int64_t max_age_us) {
@@ -124,6 +122,10 @@ std::shared_ptr<const AccessList> AccessListWatcher::get_list(int64_t max_age_us
     if (std::exchange(state.last_error, error.what()) != error.what()) {
       log_error("{}", state.last_error);
     }
+  }
+  if (state.published_list) {
+    list.tokens = state.published_list->tokens;
+    list.add_revocations(state.published_list->revoked_keys);
   }
   list.add_revocations(state.list->revoked_keys);
   if (list != *state.list) {

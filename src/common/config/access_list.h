@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <map>
 #include <memory>
-#include <set>
 #include <string>
 #include <string_view>
 
@@ -23,12 +22,9 @@ struct AccessList {
   std::map<std::string, NamedToken> tokens;  // By name.
   // Owner names by the result of compute_key_digest, or by the digest of a revoked token.
   std::map<std::string, std::string> revoked_keys;
-  std::set<std::string> revocation_proofs;  // Results of compute_revocation_proof.
 
   // Extends revoked_keys, and removes the tokens that it lists.
   void add_revocations(const std::map<std::string, std::string>& revocations);
-  // The same for the revocations of `other`, with their proofs.
-  void merge_revocations(const AccessList& other);
 
   bool operator==(const AccessList&) const = default;
 };
@@ -51,6 +47,9 @@ class AccessListWatcher {
   // Rereads the file unless the last read is less than `max_age_us` old.
   // A key stays revoked, and an invalid file grants no token, so a partial copy opens no access.
   std::shared_ptr<const AccessList> get_list(int64_t max_age_us = kSecondUs);
+
+  // From now on the tokens are those of `list`, and the file can only add revocations.
+  void set_published_list(const AccessList& list);
 
  private:
   struct State;

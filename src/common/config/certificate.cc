@@ -1,7 +1,6 @@
 #include "common/config/certificate.h"
 
 #include <absl/strings/escaping.h>
-#include <openssl/hmac.h>
 #include <openssl/x509v3.h>
 
 #include <array>
@@ -49,6 +48,17 @@ bool matches_private_key(std::string_view certificate_text, const std::string& k
          X509_check_private_key(
              parse_certificate(certificate_text, "the certificate for " + key_path).get(),
              read_private_key(key_path).get()) == 1;
+}
+
+std::partial_ordering compare_renewals(const std::string& path, std::string_view certificate_text) {
+  const auto installed = parse_certificates(std::filesystem::exists(path) ? read_file(path) : "");
+  const auto other = parse_certificate(certificate_text, "the certificate for " + path);
+  if (installed.empty() ||
+      compute_key_digest(installed[0].get()) != compute_key_digest(other.get())) {
+    return std::partial_ordering::unordered;
+  }
+  return ASN1_TIME_compare(X509_get0_notBefore(installed[0].get()),
+                           X509_get0_notBefore(other.get())) <=> 0;
 }
 
 bool has_expired(std::string_view certificate_text, const std::string& path) {
@@ -114,15 +124,6 @@ std::string compute_digest(std::string_view bytes) {
   check_result(EVP_Digest(bytes.data(), bytes.size(), reinterpret_cast<uint8_t*>(digest.data()),
                           nullptr, EVP_sha256(), nullptr),
                "compute a digest");
-  return absl::BytesToHexString(digest);
-}
-
-std::string compute_keyed_digest(std::string_view key, std::string_view bytes) {
-  std::string digest(SHA256_DIGEST_LENGTH, '\0');
-  check_result(HMAC(EVP_sha256(), key.data(), static_cast<int>(key.size()),
-                    reinterpret_cast<const uint8_t*>(bytes.data()), bytes.size(),
-                    reinterpret_cast<uint8_t*>(digest.data()), nullptr) != nullptr,
-               "compute a keyed digest");
   return absl::BytesToHexString(digest);
 }
 

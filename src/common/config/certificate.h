@@ -3,6 +3,7 @@
 
 #include <openssl/types.h>
 
+#include <compare>
 #include <cstdint>
 #include <set>
 #include <string>
@@ -13,6 +14,10 @@ namespace flowstitch {
 
 // False if `key_path` is absent or holds another key than that of the PEM certificate.
 bool matches_private_key(std::string_view certificate_text, const std::string& key_path);
+
+// Compares the issue time of the file at `path` with that of the PEM certificate. Unordered unless
+// both certify the same key.
+std::partial_ordering compare_renewals(const std::string& path, std::string_view certificate_text);
 
 // Whether the validity of the PEM certificate has ended. `path` is for the error message.
 bool has_expired(std::string_view certificate_text, const std::string& path);
@@ -42,8 +47,6 @@ int64_t read_certificate_expiry(const std::string& certificate_path);
 
 // SHA-256 in hexadecimal.
 std::string compute_digest(std::string_view bytes);
-// HMAC-SHA-256 in hexadecimal.
-std::string compute_keyed_digest(std::string_view key, std::string_view bytes);
 // The digest of the certificate's public key, which renewals do not change.
 std::string compute_key_digest(const X509* certificate);
 // Throws InputError.

@@ -2,6 +2,8 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -55,6 +57,7 @@ struct CollectorConfig {
   Address address;        // Mutual TLS, for nodes.
   Address api_address;    // HTTPS with a bearer token, for clients.
   Epoch first_epoch = 0;  // Of its shard. Not 0 if that was added to an existing deployment.
+  bool is_draft = false;  // Its shard is added but not published, so no node may use it.
 };
 
 struct EtcdMemberConfig {
@@ -69,6 +72,8 @@ struct TlsFiles {
   std::string key_path;
 };
 
+using FileContents = std::map<std::string, std::string>;  // By path in the deployment directory.
+
 struct Deployment {
   std::string directory;  // Absolute path of the directory that holds deployment.toml.
   Timing timing;
@@ -78,6 +83,8 @@ struct Deployment {
   std::vector<Address> controllers;
   std::vector<EtcdMemberConfig> etcd_members;
   std::optional<uint32_t> default_record_budget;  // For routers that `init --update` adds.
+  // If a revision holds this deployment, its links and demands, which replace those of `directory`.
+  std::shared_ptr<const FileContents> signed_files;
 
   uint16_t get_shard_count() const {
     return static_cast<uint16_t>(collectors.size() / kReplicaCount);
@@ -119,6 +126,9 @@ inline constexpr std::string_view kHashKeysFileName = "hash.keys";
 // Throws InputError.
 Deployment load_deployment(const std::string& config_path);
 void save_deployment(const Deployment& deployment);
+
+// Reads initial-topology.toml or demands.csv. Empty if `deployment` has no such file.
+std::optional<std::string> read_shared_file(const Deployment& deployment, const std::string& name);
 
 // The links given to `init`, which apply until a topology feed reports. Throws InputError.
 Topology load_initial_topology(const Deployment& deployment);

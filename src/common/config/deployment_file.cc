@@ -90,6 +90,11 @@ void check_shards(const std::vector<CollectorConfig>& collectors) {
       throw InputError("first_epoch of collector {} is {}, but must be {}{}", index, epoch,
                        begins_later_shard ? "at least " : "", previous_epoch);
     }
+    const bool follows_draft = index > 0 && collectors[index - 1].is_draft;
+    if (collectors[index].is_draft != follows_draft && (follows_draft || !begins_later_shard)) {
+      throw InputError("draft of collector {} must be {}: only the last shards can be drafts",
+                       index, follows_draft);
+    }
     previous_epoch = epoch;
   }
 }
@@ -113,9 +118,10 @@ Deployment parse_deployment(const toml::table& root) {
         get_number<uint32_t>(budget, "default_record_budget", 1, kMaxRecordBudget);
   }
   for (const auto* table :
-       get_tables(root, "collector", {"address", "api_address", "first_epoch"})) {
+       get_tables(root, "collector", {"address", "api_address", "first_epoch", "draft"})) {
     deployment.collectors.push_back(
         {get_address(table, "address"), get_address(table, "api_address")});
+    deployment.collectors.back().is_draft = (*table)["draft"] == true;
     if (const auto epoch = (*table)["first_epoch"]) {
       deployment.collectors.back().first_epoch =
           get_number<int64_t>(epoch, "first_epoch of a collector", 0, INT64_MAX);
@@ -177,6 +183,7 @@ void save_deployment(const Deployment& deployment) {
                         quote_address(collector.address), quote_address(collector.api_address));
     if (collector.first_epoch != 0)
       text += fmt::format("first_epoch = {}\n", collector.first_epoch);
+    if (collector.is_draft) text += "draft = true  # `flowstitch publish` removes this line.\n";
   }
   for (const Address& address : deployment.controllers) {
     text += fmt::format("\n[[controller]]\naddress = {}\n", quote_address(address));
@@ -203,9 +210,19 @@ void save_deployment(const Deployment& deployment) {
   write_file(deployment.get_config_path(), text);
 }
 
+std::optional<std::string> read_shared_file(const Deployment& deployment, const std::string& name) {
+  if (const auto& files = deployment.signed_files) {
+    return files->contains(name) ? std::optional(files->at(name)) : std::nullopt;
+  }
+  const std::string path = deployment.directory + "/" + name;
+  return std::filesystem::exists(path) ? std::optional(read_file(path)) : std::nullopt;
+}
+
 Topology load_initial_topology(const Deployment& deployment) {
   const std::string path = get_initial_topology_path(deployment);
-  return parse_document(path, read_file(path, kMaxFileBytes), [&](const toml::table& root) {
+  const auto text = read_shared_file(deployment, "initial-topology.toml");
+  if (!text) throw InputError("{} is absent", path);
+  return parse_document(path, *text, [&](const toml::table& root) {
     if (!root["links"].is_array()) throw InputError("links must be an array");
     Topology topology{deployment.get_router_names(), {}};
     const auto last_id = static_cast<RouterId>(deployment.routers.size() - 1);

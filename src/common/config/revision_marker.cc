@@ -12,30 +12,28 @@
 #include "common/config/toml_document.h"
 
 namespace flowstitch {
+namespace {
 
 std::string get_revision_marker_path(const std::string& directory) {
   return directory + "/revision.toml";
 }
 
-uint64_t read_revision_marker(const std::string& directory) {
+}  // namespace
+
+RevisionId read_revision_marker(const std::string& directory) {
   const std::string path = get_revision_marker_path(directory);
-  if (!std::filesystem::exists(path)) return 0;
+  if (!std::filesystem::exists(path)) return {};
   return parse_document(path, read_file(path, kMaxFileBytes), [](const toml::table& root) {
-    return get_number<int64_t>(root["revision"], "revision", 0, INT64_MAX);
+    const auto number = get_number<int64_t>(root["revision"], "revision", 0, INT64_MAX);
+    return RevisionId{static_cast<uint64_t>(number), root["sha256"].value_or(std::string())};
   });
 }
 
-void write_revision_marker(const std::string& directory, uint64_t number) {
-  if (read_revision_marker(directory) == number) return;
+void write_revision_marker(const std::string& directory, const RevisionId& id) {
+  if (read_revision_marker(directory) == id) return;
   write_file(get_revision_marker_path(directory),
-             fmt::format("format_version = {}\nrevision = {}\n", kFormatVersion, number));
-}
-
-void mark_all_directories(const Deployment& deployment, uint64_t number) {
-  write_revision_marker(deployment.directory, number);
-  for (const NodeId node : list_nodes(deployment)) {
-    write_revision_marker(deployment.get_node_directory(node), number);
-  }
+             fmt::format("format_version = {}\nrevision = {}\nsha256 = \"{}\"\n", kFormatVersion,
+                         id.number, id.digest));
 }
 
 // ca.crt is the only file that every host has and no revision replaces.

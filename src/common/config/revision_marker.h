@@ -1,5 +1,5 @@
-// The files named revision.toml, which state the last revision that a directory's files include.
-// The deployment directory and each node's directory have one, because they are copied separately.
+// The files named revision.toml, which state the last revision that a node has installed, or in
+// authority/ the last one that the administration directory includes.
 #pragma once
 
 #include <cstdint>
@@ -12,14 +12,16 @@
 
 namespace flowstitch {
 
-std::string get_revision_marker_path(const std::string& directory);
+struct RevisionId {
+  uint64_t number = 0;
+  std::string digest;  // Of the signed index. Empty unless the revision names its ancestors.
 
-// Returns 0 if `directory` has no marker. Throws InputError if it is malformed.
-uint64_t read_revision_marker(const std::string& directory);
-void write_revision_marker(const std::string& directory, uint64_t number);
+  bool operator==(const RevisionId&) const = default;
+};
 
-// Marks the deployment directory and the directories of all nodes. The caller holds the lock.
-void mark_all_directories(const Deployment& deployment, uint64_t number);
+// Returns number 0 if `directory` has no marker. Throws InputError if it is malformed.
+RevisionId read_revision_marker(const std::string& directory);
+void write_revision_marker(const std::string& directory, const RevisionId& id);
 
 // Waits until no other process edits `directory` or installs a revision in it. Not reentrant.
 FileDescriptor lock_revision_files(const std::string& directory);

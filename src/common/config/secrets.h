@@ -15,8 +15,6 @@ namespace flowstitch {
 
 // In the directory of each etcd member: the revoked etcd certificates, as a CRL in DER.
 inline constexpr std::string_view kEtcdRevocationListFileName = "etcd.crl";
-// In authority/, with a copy for each controller: the certificates that a backup may lack.
-inline constexpr std::string_view kKnownCertificatesFileName = "known-certificates.crt";
 
 std::filesystem::path get_etcd_directory(const Deployment& deployment, size_t member_index);
 

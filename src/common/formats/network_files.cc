@@ -150,8 +150,12 @@ ImportedTopology import_topology(const std::string& path) {
 Topology read_topology(const std::string& path) { return import_topology(path).topology; }
 
 std::vector<Demand> read_demands(const std::string& path, const Topology& topology) {
+  return parse_demand_file(read_file(path, kMaxInputFileBytes), path, topology);
+}
+
+std::vector<Demand> parse_demand_file(std::string_view content, const std::string& path,
+                                      const Topology& topology) {
   constexpr double kMaxFlowCount = 1e15;
-  const std::string content = read_file(path, kMaxInputFileBytes);
   std::vector<Demand> rows = parse_demands(remove_byte_order_mark(content), path, topology);
   if (rows.empty()) throw InputError("{} has no demands", path);
   const auto get_pair = [](const Demand& row) { return pack_hops(row.source, row.target); };

@@ -32,6 +32,9 @@ Topology read_topology(const std::string& path);
 // Reads demands.csv, Repetita demands or the demands of a node-link JSON file. The result is not
 // empty, and is sorted by (source, target) with repeated pairs added up. Pairs with no flows stay.
 std::vector<Demand> read_demands(const std::string& path, const Topology& topology);
+// The same for the `content` of that file.
+std::vector<Demand> parse_demand_file(std::string_view content, const std::string& path,
+                                      const Topology& topology);
 
 // Reads a table of `router,budget`. Returns one budget per router: `default_budget` if not listed.
 std::vector<uint32_t> read_budgets(const std::string& path, const Topology& topology,

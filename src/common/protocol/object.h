@@ -11,20 +11,23 @@ namespace flowstitch {
 
 // The values are stored. Each comment names the only role that may upload the kind.
 enum class ObjectKind : uint8_t {
-  kBatch = 1,            // Router.
-  kManifest = 2,         // Router.
-  kRoutingHistory = 3,   // Feed.
-  kVersion = 4,          // Controller.
-  kFence = 5,            // Collector.
-  kCustomer = 6,         // Collector.
-  kBillingTotals = 7,    // Collector.
-  kMisdatedList = 8,     // Collector, up to release 0.6.0.
-  kBillingBallot = 9,    // Collector.
-  kBillingPart = 10,     // Collector.
-  kExpiry = 11,          // Collector.
-  kEdgeSample = 12,      // Router.
-  kRouteTable = 13,      // Collector.
-  kLongTermTotals = 14,  // Collector.
+  kBatch = 1,             // Router.
+  kManifest = 2,          // Router.
+  kRoutingHistory = 3,    // Feed.
+  kVersion = 4,           // Controller.
+  kFence = 5,             // Collector.
+  kCustomer = 6,          // Collector.
+  kBillingTotals = 7,     // Collector.
+  kMisdatedList = 8,      // Collector, up to release 0.6.0.
+  kBillingBallot = 9,     // Collector.
+  kBillingPart = 10,      // Collector.
+  kExpiry = 11,           // Collector.
+  kEdgeSample = 12,       // Router.
+  kRouteTable = 13,       // Collector.
+  kLongTermTotals = 14,   // Collector.
+  kRevisionEntry = 15,    // Collector of shard 0.
+  kRevisionBallot = 16,   // Collector of shard 0.
+  kRevisionContent = 17,  // Collector of shard 0.
 };
 
 // Lower epoch numbers are not periods of time but partitions that are exempt from retention:

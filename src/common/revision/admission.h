@@ -10,4 +10,8 @@ namespace flowstitch {
 bool wait_for_admitted_time(NodeClock& clock, NodeRuntime& runtime, NodeId self,
                             LoadedDeployment& loaded);
 
+// Returns once the collector `self` belongs to no draft shard, because a revision in `loaded` has
+// fixed its first epoch. Returns false after a signal.
+bool wait_for_published_shard(NodeRuntime& runtime, NodeId self, LoadedDeployment& loaded);
+
 }  // namespace flowstitch

@@ -9,13 +9,6 @@
 #include "common/revision/server.h"
 
 namespace flowstitch {
-namespace {
-
-bool is_added_collector(const Deployment& deployment, NodeId node) {
-  return node.role == Role::kCollector && deployment.collectors.at(node.index).first_epoch != 0;
-}
-
-}  // namespace
 
 RevisionFollower::RevisionFollower(LoadedDeployment loaded, NodeId self, NodeRuntime& runtime,
                                    DeploymentHandler handle_deployment, RevisionServer* server)
@@ -30,14 +23,21 @@ RevisionFollower::RevisionFollower(LoadedDeployment loaded, NodeId self, NodeRun
       timing_(loaded.deployment.timing),
       start_name_(loaded.deployment.get_node_name(self)),
       applied_(std::move(loaded)),
-      fixed_collector_count_(is_added_collector(applied_.deployment, self) ? 0 : SIZE_MAX),
       certificate_expiry_us_(read_earliest_expiry_us(applied_.deployment, self)),
-      executor_(runtime) {}
+      executor_(runtime) {
+  RevisionServer* relay = relay_ ? relay_.get() : server_;
+  if (relay != nullptr && applied_.is_installed) relay->store_revision(applied_.revision);
+}
+
+uint64_t RevisionFollower::get_settled_number() const {
+  const LoadedDeployment& installed = get_installed();
+  const bool needs_same_number = !installed.is_installed && installed.id.number > 0;
+  return std::max(skipped_number_, installed.id.number - (needs_same_number ? 1 : 0));
+}
 
 // A collector needs the signed revision itself, to pass it on.
 uint64_t RevisionFollower::get_received_number() const {
-  if (server_ != nullptr) return server_->get_number();
-  return (pending_ ? *pending_ : applied_).revision_number;
+  return server_ != nullptr ? server_->get_number() : get_settled_number();
 }
 
 // A controller's offer counts only once the collectors have had two report intervals for theirs.
@@ -73,8 +73,8 @@ void RevisionFollower::handle_tick(int64_t now_us) {
   if (is_task_running_) return;
   const int64_t interval_us = get_node_report_interval_us(timing_);
   const bool may_retry = has_elapsed(now_us, failure_us_, interval_us);
-  const uint64_t installed_number = (pending_ ? *pending_ : applied_).revision_number;
-  if (received_bytes_ || (may_retry && get_received_number() > installed_number)) {
+  if (received_bytes_ ||
+      (may_retry && (copied_revision_ || get_received_number() > get_settled_number()))) {
     return start_installation();
   }
   if (may_retry && pending_) apply_pending_deployment();
@@ -83,10 +83,10 @@ void RevisionFollower::handle_tick(int64_t now_us) {
 
 void RevisionFollower::collect_metrics(Metrics& metrics) const {
   metrics.push_back({"deployment_revision", "The last revision that this node has applied",
-                     static_cast<double>(applied_.revision_number)});
+                     static_cast<double>(applied_.id.number)});
 }
 
-// No member that a task reads changes while it runs.
+// The event loop changes no member that a task uses while it runs.
 void RevisionFollower::start_task(std::function<void()> task,
                                   std::function<void(const std::string& error)> handle_result) {
   is_task_running_ = true;
@@ -106,36 +106,47 @@ void RevisionFollower::start_task(std::function<void()> task,
 }
 
 void RevisionFollower::start_installation() {
-  const auto loaded = std::make_shared<LoadedDeployment>();
-  const auto problem = std::make_shared<std::string>();
+  const auto loaded = std::make_shared<std::optional<LoadedDeployment>>();
+  const auto revision = std::make_shared<RevisionPointer>(std::exchange(copied_revision_, nullptr));
   start_task(
-      [this, loaded, problem, bytes = std::exchange(received_bytes_, std::nullopt)] {
-        const Deployment& running = applied_.deployment;
-        auto revision = bytes ? std::make_shared<const Revision>(bytes->view(), running.directory)
-                              : server_->get_revision();
-        try {
-          if (server_ != nullptr) server_->store_revision(revision);
-        } catch (const Error&) {
-          install_revocations(*revision, running.directory);  // Only the data disk may be full.
-          throw;
-        }
-        *problem = install_revision(*revision, running, self_, fixed_collector_count_);
-        if (relay_) relay_->store_revision(revision);
-        *loaded = load_node_deployment(running.get_config_path());
-        loaded->revision_number = revision->get_number();
-        check_transition(running, loaded->deployment, fixed_collector_count_);
-        fixed_collector_count_ =
-            std::max(fixed_collector_count_, revision->get_deployment().collectors.size());
+      [this, loaded, revision, bytes = std::exchange(received_bytes_, std::nullopt)] {
+        const Deployment& running = get_installed().deployment;
+        if (*revision) file_version_ = {};  // So that a failure is retried.
+        if (bytes) *revision = std::make_shared<Revision>(bytes->view(), running.directory);
+        if (!*revision) *revision = server_->get_revision();
+        const bool is_needed = needs_revision(get_installed(), **revision, self_);
+        RevisionServer* relay = relay_ ? relay_.get() : server_;
+        if (relay != nullptr) relay->store_revision(*revision);
+        if (is_needed) *loaded = install_revision(*revision, running, self_);
       },
-      [this, loaded, problem](const std::string& error) {
+      [this, loaded, revision](const std::string& error) {
         if (!error.empty()) return record_failure("cannot install the revision: " + error);
-        restart_reason_ = problem->empty() ? find_restart_reason(loaded->deployment) : *problem;
+        request_us_ = relay_offer_us_ = failure_us_ = 0;
+        if (!*loaded) {
+          skipped_number_ = std::max(skipped_number_, (*revision)->get_number());
+          return;
+        }
+        restart_reason_ = find_restart_reason((*loaded)->deployment);
         pending_ = std::move(*loaded);
         pending_->deployment.timing = timing_;
         is_transport_updated_ = false;
-        request_us_ = relay_offer_us_ = failure_us_ = 0;
         apply_pending_deployment();
       });
+}
+
+RevisionPointer RevisionFollower::read_copied_revision() {
+  const std::string& directory = applied_.deployment.directory;
+  const std::filesystem::path path = std::filesystem::path(directory) / kRevisionFileName;
+  std::error_code error;
+  const std::pair version(last_write_time(path, error), file_size(path, error));
+  if (std::exchange(file_version_, version) == version) return nullptr;
+  const RevisionPointer revision = load_revision(directory, directory);
+  try {
+    return revision && needs_revision(get_installed(), *revision, self_) ? revision : nullptr;
+  } catch (const InputError& refusal) {
+    log_warning("ignoring {}: {}", path.string(), refusal.what());
+    return nullptr;
+  }
 }
 
 std::string RevisionFollower::find_restart_reason(const Deployment& deployment) const {
@@ -159,10 +170,10 @@ void RevisionFollower::apply_pending_deployment() {
     restart_reason_ = change.what();
   } catch (const std::exception& error) {
     return record_failure(
-        fmt::format("cannot apply revision {}: {}", pending_->revision_number, error.what()));
+        fmt::format("cannot apply revision {}: {}", pending_->id.number, error.what()));
   }
   applied_ = *std::exchange(pending_, std::nullopt);
-  log_info("applied revision {}", applied_.revision_number);
+  log_info("applied revision {}", applied_.id.number);
   report_us_ = 0;
   problem_ = restart_reason_;
 }
@@ -177,15 +188,24 @@ void RevisionFollower::record_failure(const std::string& problem) {
 void RevisionFollower::start_report(int64_t now_us) {
   report_us_ = now_us;
   const auto header = std::make_shared<pb::RevisionMessage>();
-  start_task([this, header] { describe_node_files(applied_, self_, *header->mutable_report()); },
-             [this, header](const std::string& error) {
-               pb::NodeReport& report = *header->mutable_report();
-               report.set_received_number(get_received_number());
-               report.set_applied_number(applied_.revision_number);
-               report.set_certificate_expiry_us(certificate_expiry_us_);
-               report.set_problem(problem_.empty() ? error : problem_);
-               send_report(make_message(Channel::kRevision, *header));
-             });
+  const auto revision = std::make_shared<RevisionPointer>();
+  start_task(
+      [this, header, revision] {
+        *revision = read_copied_revision();
+        describe_node_keys(get_installed().deployment, self_, *header->mutable_report());
+      },
+      [this, header, revision](const std::string& error) {
+        if (*revision) copied_revision_ = *revision;
+        pb::NodeReport& report = *header->mutable_report();
+        report.set_received_number(get_received_number());
+        report.set_applied_number(applied_.id.number);
+        report.set_installed_number(get_installed().id.number);
+        report.set_installed_digest(get_installed().id.digest);
+        report.set_shard_count(applied_.deployment.get_shard_count());
+        report.set_certificate_expiry_us(certificate_expiry_us_);
+        report.set_problem(problem_.empty() ? error : problem_);
+        send_report(make_message(Channel::kRevision, *header));
+      });
 }
 
 void RevisionFollower::send_report(const Message& message) {
@@ -194,7 +214,7 @@ void RevisionFollower::send_report(const Message& message) {
   for (NodeId node{Role::kCollector, 0}; node.index < applied_.deployment.collectors.size();
        ++node.index) {
     if (node == self_) {
-      server_->handle_message(runtime_.get_time_us(), self_, message);
+      if (server_ != nullptr) server_->handle_message(runtime_.get_time_us(), self_, message);
     } else if (transport.get_queued_bytes(node) <= kMaxQueuedBytes) {
       transport.send_message(node, message);
     }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <filesystem>
 #include <functional>
 #include <memory>
 #include <optional>
@@ -8,6 +9,7 @@
 #include "common/base/error.h"
 #include "common/net/worker_executor.h"
 #include "common/revision/node_files.h"
+#include "common/revision/revision.h"
 
 namespace flowstitch {
 
@@ -26,7 +28,7 @@ class UnappliedChange : public InputError {
 using DeploymentHandler = std::function<bool(const LoadedDeployment& loaded)>;
 
 // Every node's side of revision.proto: reports to the collectors, and obtains, installs and applies
-// their newest revision.
+// their newest revision, or one that was copied to the host.
 class RevisionFollower final : public StateMachine {
  public:
   // A collector passes its own `server`. Both references must outlive the follower.
@@ -38,14 +40,19 @@ class RevisionFollower final : public StateMachine {
   void collect_metrics(Metrics& metrics) const override;
 
  private:
+  const LoadedDeployment& get_installed() const { return pending_ ? *pending_ : applied_; }
+  // This node has no use for revisions up to this number.
+  uint64_t get_settled_number() const;
   uint64_t get_received_number() const;
   // Whether to request the revision that `source` has offered.
   bool accept_offer(int64_t now_us, NodeId source);
   // Runs `task` on the worker, and then `handle_result` with the text of its exception, if any.
   void start_task(std::function<void()> task,
                   std::function<void(const std::string& error)> handle_result);
-  // Installs received_bytes_, or else the revision of server_.
+  // Installs received_bytes_ or copied_revision_, or else the revision of server_.
   void start_installation();
+  // Returns the host's revision if its file has changed and this node needs it.
+  RevisionPointer read_copied_revision();
   // Empty if the process can apply all of `deployment`.
   std::string find_restart_reason(const Deployment& deployment) const;
   void apply_pending_deployment();
@@ -62,12 +69,12 @@ class RevisionFollower final : public StateMachine {
   const std::string start_name_;                 // The same.
 
   LoadedDeployment applied_;
-  // An added collector starts before its shard is published, and its first_epoch can change until a
-  // revision lists it. Other nodes never accept such a change. See check_transition.
-  size_t fixed_collector_count_;
   std::optional<SharedBytes> received_bytes_;  // A revision that is not verified yet.
-  std::optional<LoadedDeployment> pending_;    // Installed, but not yet adopted by the role.
-  bool is_transport_updated_ = false;          // For pending_.
+  RevisionPointer copied_revision_;
+  std::pair<std::filesystem::file_time_type, uintmax_t> file_version_;  // Its time and size.
+  uint64_t skipped_number_ = 0;              // Of the last revision that the node did not need.
+  std::optional<LoadedDeployment> pending_;  // Installed, but not yet adopted by the role.
+  bool is_transport_updated_ = false;        // For pending_.
   int64_t certificate_expiry_us_;
   std::string problem_;
   std::string restart_reason_;  // Becomes problem_ once pending_ is applied.

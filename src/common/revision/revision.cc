@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "common/base/file.h"
+#include "common/base/log.h"
 #include "common/config/certificate.h"
 #include "common/config/revision_marker.h"
 #include "common/config/secrets.h"
@@ -14,8 +16,10 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// One compromised node must not exhaust the revision numbers.
-constexpr uint64_t kMaxReportedNumber = UINT32_MAX;
+// Collectors and controllers pass revisions on, so they need every file.
+bool is_relay(NodeId node) {
+  return node.role == Role::kCollector || node.role == Role::kController;
+}
 
 void check_node_count(std::string_view role, size_t running_count, size_t next_count) {
   if (next_count >= running_count) return;
@@ -28,22 +32,17 @@ void check_node_count(std::string_view role, size_t running_count, size_t next_c
 std::vector<PublishedFile> list_published_files(const Deployment& deployment, NodeId node) {
   using enum PublishedFile::Kind;
   std::vector<PublishedFile> files = {{kAccessFileName}, {kConfigFileName}, {kTopologyFileName}};
+  for (const char* name : kHostTableFileNames) files.push_back({name, kTable});
   const auto add_file = [&](const fs::path& path, PublishedFile::Kind kind) {
     files.push_back({path.lexically_relative(deployment.directory), kind});
   };
   const fs::path directory = deployment.get_node_directory(node);
   add_file(deployment.get_tls_files(node).certificate_path, kCertificate);
-  if (node.role == Role::kRouter) {
-    files.push_back({kInterfacesFileName});
-    add_file(directory / kHashKeysFileName, kSecret);
-  }
-  if (node.role == Role::kFeed) {
-    files.insert(files.end(), {{kOspfRoutersFileName}, {kIsisRoutersFileName}});
-  }
+  if (node.role == Role::kRouter) add_file(directory / kHashKeysFileName, kSecret);
+  // It grows with the square of the router count, so a copy for each router would be too large.
+  if (node.role != Role::kRouter) files.push_back({kDemandsFileName});
   if (node.role != Role::kController) return files;
-  files.push_back({kDemandsFileName});
   add_file(deployment.get_etcd_tls_files(directory).certificate_path, kCertificate);
-  add_file(directory / kKnownCertificatesFileName, kPlain);
   if (node.index >= deployment.etcd_members.size()) return files;
   const fs::path member_directory = get_etcd_directory(deployment, node.index);
   add_file(deployment.get_etcd_tls_files(member_directory).certificate_path, kCertificate);
@@ -52,19 +51,13 @@ std::vector<PublishedFile> list_published_files(const Deployment& deployment, No
   return files;
 }
 
-std::string combine_file_digests(const std::string& config_digest,
-                                 const std::string& topology_digest,
-                                 const std::string& access_digest) {
-  return compute_digest(config_digest + topology_digest + access_digest);
+RevisionId get_known_revision(const pb::NodeReport& report) {
+  const uint64_t number =
+      std::max({report.received_number(), report.applied_number(), report.installed_number()});
+  return {number, number == report.installed_number() ? report.installed_digest() : ""};
 }
 
-uint64_t get_known_revision_number(const pb::NodeReport& report) {
-  return std::min(kMaxReportedNumber, std::max({report.received_number(), report.applied_number(),
-                                                report.installed_number()}));
-}
-
-void check_transition(const Deployment& running, const Deployment& next,
-                      size_t fixed_collector_count) {
+void check_transition(const Deployment& running, const Deployment& next) {
   if (next.timing.epoch_us != running.timing.epoch_us || next.shard_seed != running.shard_seed) {
     throw InputError("epoch_seconds must stay {} and shard_seed {}: stored data depends on them",
                      convert_to_seconds(running.timing.epoch_us),
@@ -74,16 +67,15 @@ void check_transition(const Deployment& running, const Deployment& next,
   // A restored directory that adds the routers again may give them each other's ids.
   for (size_t id = 0; id < running.routers.size(); ++id) {
     if (next.routers[id].first_epoch == running.routers[id].first_epoch) continue;
-    throw InputError(
-        "router id {} belongs to '{}' with first_epoch {}, not {}; after a restore, copy the "
-        "shared files and that router's directory back from its host",
-        id, running.routers[id].name, running.routers[id].first_epoch,
-        next.routers[id].first_epoch);
+    throw InputError("router id {} belongs to '{}' with first_epoch {}, not {}", id,
+                     running.routers[id].name, running.routers[id].first_epoch,
+                     next.routers[id].first_epoch);
   }
   check_node_count("controllers", running.controllers.size(), next.controllers.size());
-  check_node_count("collectors", running.collectors.size(), next.collectors.size());
-  for (size_t index = 0; index < std::min(running.collectors.size(), fixed_collector_count);
-       ++index) {
+  const size_t collector_count =
+      std::ranges::count(running.collectors, false, &CollectorConfig::is_draft);
+  check_node_count("collectors", collector_count, next.collectors.size());
+  for (size_t index = 0; index < collector_count; ++index) {
     if (next.collectors[index].first_epoch == running.collectors[index].first_epoch) continue;
     throw InputError("first_epoch of collector {} must stay {}: routers divide their flows by it",
                      index, running.collectors[index].first_epoch);
@@ -112,12 +104,16 @@ Revision::Revision(std::string_view bytes, const std::string& directory)
   }
   deployment_ =
       parse_deployment_text(deployment_.get_config_path(), *find_content(kConfigFileName));
+  auto files = std::make_shared<FileContents>();
+  for (const char* path : {kTopologyFileName, kDemandsFileName}) {
+    if (has_content(path)) (*files)[path] = *find_content(path);
+  }
+  deployment_.signed_files = std::move(files);
+  id_ = compute_revision_id(message_);
 }
 
-std::string Revision::get_files_digest() const {
-  const auto& digests = index_.digests();
-  return combine_file_digests(digests.at(kConfigFileName), digests.at(kTopologyFileName),
-                              digests.at(kAccessFileName));
+AccessList Revision::parse_access_list() const {
+  return parse_access_list_text(kAccessFileName, *find_content(kAccessFileName));
 }
 
 const std::string* Revision::find_content(const std::string& path) const {
@@ -129,15 +125,19 @@ const std::string* Revision::find_content(const std::string& path) const {
   return &content->second;
 }
 
+bool Revision::is_complete_for(NodeId node) const {
+  if (!deployment_.parse_node_id(format_node_id(node))) return false;
+  if (is_relay(node)) return message_.contents().size() == index_.digests().size();
+  return std::ranges::all_of(list_published_files(deployment_, node), [&](const auto& file) {
+    return has_content(file.path) || !index_.digests().contains(file.path);
+  });
+}
+
 std::string Revision::serialize_for_node(NodeId node) const {
-  if (node.role == Role::kCollector) {
-    for (const auto& [path, digest] : index_.digests()) find_content(path);
-    return message_.SerializeAsString();
+  if (!is_complete_for(node)) {
+    throw InputError("revision {} lacks {} or its files", get_number(), format_node_id(node));
   }
-  if (node.role == Role::kController) return message_.SerializeAsString();  // It relays them too.
-  if (!deployment_.parse_node_id(format_node_id(node))) {
-    throw InputError("revision {} has no {}", get_number(), format_node_id(node));
-  }
+  if (is_relay(node)) return message_.SerializeAsString();
   pb::Revision selection;
   selection.set_index(message_.index());
   selection.set_signature(message_.signature());
@@ -146,30 +146,18 @@ std::string Revision::serialize_for_node(NodeId node) const {
       (*selection.mutable_contents())[file.path] = *content;
     }
   }
-  for (const std::string path : kTableFileNames) {
-    // It grows with the square of the router count, so a copy for each router would be too large.
-    if (path == kDemandsFileName && node.role == Role::kRouter) continue;
-    if (has_content(path)) (*selection.mutable_contents())[path] = *find_content(path);
-  }
   return selection.SerializeAsString();
 }
 
-std::string Revision::serialize_for_recovery() const {
-  pb::Revision selection = message_;
-  for (const auto& [path, content] : message_.contents()) {
-    const bool is_needed =
-        path.ends_with(".toml") || path.ends_with(".crt") || path.ends_with(".crl");
-    if (!is_needed) selection.mutable_contents()->erase(path);
+RevisionPointer load_revision(const std::string& file_directory, const std::string& directory) {
+  const fs::path path = fs::path(file_directory) / kRevisionFileName;
+  if (!fs::exists(path)) return nullptr;
+  try {
+    return std::make_shared<Revision>(read_file(path), directory);
+  } catch (const InputError& error) {
+    log_warning("ignoring {}: {}", path.string(), error.what());
+    return nullptr;
   }
-  return selection.SerializeAsString();
-}
-
-std::vector<std::string> Revision::list_contents(std::string_view extension) const {
-  std::vector<std::string> contents;
-  for (const auto& [path, content] : message_.contents()) {
-    if (path.ends_with(extension)) contents.push_back(content);
-  }
-  return contents;
 }
 
 }  // namespace flowstitch

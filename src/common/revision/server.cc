@@ -1,6 +1,5 @@
 #include "common/revision/server.h"
 
-#include <filesystem>
 #include <utility>
 
 #include "common/base/elapsed.h"
@@ -13,15 +12,10 @@ namespace flowstitch {
 RevisionServer::RevisionServer(const Deployment& deployment, NodeId self,
                                const std::string& data_directory, Transport& transport)
     : self_(self),
-      path_(data_directory.empty() ? "" : data_directory + "/revision"),
+      path_(data_directory.empty() ? "" : data_directory + "/" + kRevisionFileName),
       report_interval_us_(get_node_report_interval_us(deployment.timing)),
       transport_(transport) {
-  if (!std::filesystem::exists(path_)) return;
-  try {
-    revision_ = std::make_shared<Revision>(read_file(path_), deployment.directory);
-  } catch (const InputError& error) {
-    log_warning("ignoring {}, which another collector will replace: {}", path_, error.what());
-  }
+  if (!path_.empty()) revision_ = load_revision(data_directory, deployment.directory);
 }
 
 void RevisionServer::handle_message(int64_t now_us, NodeId source, const Message& message) {
@@ -33,7 +27,7 @@ void RevisionServer::handle_message(int64_t now_us, NodeId source, const Message
     reports_[source] = {header.report(), now_us};
     return;
   }
-  const std::shared_ptr<const Revision> revision = get_revision();
+  const RevisionPointer revision = get_revision();
   if (!header.is_request() || !revision) return;
   const SharedBytes payload(revision->serialize_for_node(source));
   // The answer to an earlier request may still be queued.
@@ -64,16 +58,22 @@ void RevisionServer::send_offer(NodeId node, const pb::NodeReport& report) {
   transport_.send_message(node, make_message(Channel::kRevision, offer));
 }
 
-bool RevisionServer::store_revision(const std::shared_ptr<const Revision>& revision) {
+bool RevisionServer::store_revision(const RevisionPointer& revision) {
   const std::lock_guard write_lock(write_mutex_);
-  if (revision->get_number() <= get_number()) return false;
-  if (!path_.empty()) write_file(path_, revision->serialize_for_node(self_));
+  if (const RevisionPointer stored = get_revision(); stored && !revision->follows(stored->get_id()))
+    return false;
+  const std::string bytes = revision->serialize_for_node(self_);
+  try {
+    if (!path_.empty()) write_file(path_, bytes);
+  } catch (const Error& error) {
+    log_error("keeping revision {} in memory: {}", revision->get_number(), error.what());
+  }
   const std::lock_guard lock(mutex_);
   revision_ = revision;
   return true;
 }
 
-std::shared_ptr<const Revision> RevisionServer::get_revision() const {
+RevisionPointer RevisionServer::get_revision() const {
   const std::lock_guard lock(mutex_);
   return revision_;
 }

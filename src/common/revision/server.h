@@ -30,10 +30,11 @@ class RevisionServer final : public StateMachine {
 
   // The remaining methods are thread-safe.
 
-  // Blocks until `revision` is durable. Returns false unless its number exceeds get_number().
-  bool store_revision(const std::shared_ptr<const Revision>& revision);
+  // Returns false unless `revision` follows the stored one. Blocks while it writes the file, whose
+  // failure is only logged. Throws InputError if `revision` lacks a file.
+  bool store_revision(const RevisionPointer& revision);
   // Null and 0 before the first revision.
-  std::shared_ptr<const Revision> get_revision() const;
+  RevisionPointer get_revision() const;
   uint64_t get_number() const;
   std::map<NodeId, ReceivedReport> get_reports() const;
 
@@ -48,7 +49,7 @@ class RevisionServer final : public StateMachine {
   int64_t check_us_ = 0;    // When `is_recent` was last updated.
   std::mutex write_mutex_;  // Orders the writes of the file.
   mutable std::mutex mutex_;
-  std::shared_ptr<const Revision> revision_;
+  RevisionPointer revision_;
   std::map<NodeId, ReceivedReport> reports_;
 };
 

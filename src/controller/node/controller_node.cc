@@ -1,11 +1,8 @@
 #include "controller/node/controller_node.h"
 
-#include <filesystem>
-
 #include "common/base/heap.h"
 #include "common/base/log.h"
 #include "common/base/parallel.h"
-#include "common/config/revision_marker.h"
 #include "common/formats/network_files.h"
 #include "common/net/node_clock.h"
 #include "common/net/worker_executor.h"
@@ -21,21 +18,6 @@ constexpr int64_t kControllerTickUs = 10 * kMillisecondUs;
 constexpr int kSolverNiceIncrement = 10;
 // A leader applies a change after this many load reports, so that its successor knows the load.
 constexpr int64_t kLeaderDelayReportCount = 10;
-
-// A router on this host installs a revision without its demands.csv, so that file may have former
-// router names until this controller has installed the revision too.
-std::vector<Demand> load_demands(const Deployment& deployment, const ControllerConfig& config) {
-  if (!std::filesystem::exists(deployment.get_demands_path())) return {};
-  try {
-    return read_demands(deployment.get_demands_path(), config.topology);
-  } catch (const InputError& error) {
-    const std::string node_directory =
-        deployment.get_node_directory({Role::kController, config.index});
-    if (read_revision_marker(node_directory) >= read_revision_marker(deployment.directory)) throw;
-    log_warning("starting without the demands of an earlier revision: {}", error.what());
-    return {};
-  }
-}
 
 ControllerConfig complete_config(ControllerConfig config, const Deployment& deployment) {
   if (config.index >= deployment.controllers.size()) {
@@ -54,7 +36,9 @@ ControllerConfig complete_config(ControllerConfig config, const Deployment& depl
       config.edge_routers.push_back(router);
     }
   }
-  config.demands = load_demands(deployment, config);
+  if (const auto text = read_shared_file(deployment, kDemandsFileName)) {
+    config.demands = parse_demand_file(*text, deployment.get_demands_path(), config.topology);
+  }
   return config;
 }
 
@@ -70,7 +54,7 @@ class ControllerHost {
   explicit ControllerHost(const ControllerNodeOptions& options)
       : options_(options),
         self_{Role::kController, options.config.index},
-        loaded_(load_node_deployment(options.node.config_path)),
+        loaded_(load_node_deployment(options.node.config_path, self_)),
         config_(complete_config(options.config, loaded_.deployment)),
         runtime_(loaded_.deployment, self_, options.node.runtime),
         clock_(runtime_, loaded_.deployment, self_, options.node),

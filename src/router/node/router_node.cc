@@ -103,10 +103,9 @@ void finish_uploads(NodeRuntime& runtime, Uploader& uploader) {
 }  // namespace
 
 void run_router(const RouterNodeOptions& options, const CaptureFactory& open_capture) {
-  LoadedDeployment loaded = load_node_deployment(options.node.config_path);
+  LoadedDeployment loaded = load_router_deployment(options.node.config_path, options.name);
   const Deployment& deployment = loaded.deployment;
   const NodeId self{Role::kRouter, deployment.get_router_id(options.name)};
-  move_renamed_directory(deployment, self);
   const std::unique_ptr<Disk> disk = open_disk(options.node.data_directory);
   RecoveryDirectory recovery_directory(options.memory_directory, options.node.data_directory,
                                        describe_identity(deployment, self.index));

@@ -13,10 +13,9 @@ TEST(SelectCollectorsTest, KeepsCollectorsToWhichAFewNodesDoNotReport) {
   EXPECT_EQ(select_collectors({{0, 8}, {1, 9}, {2, 8}}), (Indexes{1, 0, 2}));
 }
 
-TEST(SelectCollectorsTest, OmitsACutOffCollectorAndANewShard) {
-  EXPECT_EQ(select_collectors({{0, 1}, {1, 5}, {2, 5}, {3, 3}, {4, 3}}), (Indexes{1, 2}));
-  EXPECT_EQ(select_collectors({{0, 1}, {3, 5}}), Indexes{3});
-  EXPECT_EQ(select_collectors({}), Indexes{});
+TEST(SelectCollectorsTest, TriesACutOffCollectorLastAndOmitsOtherShards) {
+  EXPECT_EQ(select_collectors({{0, 1}, {1, 5}, {2, 5}, {3, 3}, {4, 3}}), (Indexes{1, 2, 0}));
+  EXPECT_EQ(select_collectors({{3, 5}}), Indexes{});
 }
 
 }  // namespace

@@ -1,6 +1,4 @@
 // A router that learns of a shard after it has made the batches of that shard's epochs.
-#include <gtest/gtest-spi.h>
-
 #include <iterator>
 
 #include "common/batch/batch_reader.h"
@@ -52,6 +50,16 @@ class LateShardTest : public ShardTest {
     upload_epoch_for_one_shard();
     should_drop_message_ = {};
     block_link(get_collector(2), kRouter);
+  }
+
+  // Returns the error.
+  std::string announce_shard(uint16_t index, uint32_t revision_number = 0) {
+    std::optional<std::string> error;
+    get_process(index).replica->write_quorum(
+        now_us_, encode_shard_announcement({2, kEpoch, revision_number}),
+        [&](int64_t, const QuorumResult& result) { error = result.error; });
+    while (!error) run_for(1);
+    return *error;
   }
 
   Uploader& get_uploader() { return *processes_.at(kRouter).uploader; }
@@ -162,14 +170,6 @@ TEST_F(LateShardTest, ReplicaThatWasCutOffBeforeTheEpochStoresNothing) {
   expect_each_record_once_on_its_shard();
 }
 
-TEST_F(LateShardTest, PostponedShardDoesNotServeTheEpochBeforeIt) {
-  add_shard(kEpoch - 5, {});
-  shards_.first_epochs.back() = kEpoch + 1;
-  get_process(3).replica->set_shards(shards_);
-  run_for(kSecondUs / 10);
-  EXPECT_EQ(get_process(3).store->get_first_served_epoch(), kEpoch + 1);
-}
-
 TEST_F(LateShardTest, EpochBeforeTheShardGoesWholeToBothShards) {
   add_shard(kEpoch + 1);
   upload_epoch_for_one_shard();
@@ -182,14 +182,6 @@ TEST_F(LateShardTest, EpochBeforeTheShardGoesWholeToBothShards) {
 }
 
 TEST_F(LateShardTest, TwoReplicasThatMissTheRevisionStoreNothingAfterItsAnnouncement) {
-  const auto announce_shard = [&](uint16_t index) {
-    std::optional<std::string> error;
-    get_process(index).replica->write_quorum(
-        now_us_, encode_shard_announcement({.shard_count = 2, .first_epoch = kEpoch}),
-        [&](int64_t, const QuorumResult& result) { error = result.error; });
-    while (!error) run_for(1);
-    return *error;
-  };
   start_three_epochs_earlier();
   run_for(kSecondUs);
   isolate_node(get_collector(2));
@@ -212,77 +204,20 @@ TEST_F(LateShardTest, TwoReplicasThatMissTheRevisionStoreNothingAfterItsAnnounce
   expect_each_record_once_on_its_shard();
 }
 
-TEST_F(LateShardTest, AddedReplicaNeitherStoresNorServesUntilItsFirstEpochIsFinal) {
-  is_shard_confirmed_ = false;
-  add_shard(kEpoch - 5, {});
-  shards_.first_epochs.back() = kEpoch + 1;
-  get_uploader().set_shards(shards_);
-  const auto apply_revision = [&](uint16_t index) {
-    get_process(index).replica->set_shards(shards_);
-    get_process(index).replica->confirm_shard();
+TEST_F(LateShardTest, AnnouncementIsVoidOnceAnotherRevisionHasWonItsNumber) {
+  start_three_epochs_earlier();
+  run_for(kSecondUs);
+  ASSERT_EQ(announce_shard(0, /*revision_number=*/5), "");
+  const auto apply_revision = [&](uint64_t number) {
+    for (const uint16_t index : {0, 1, 2}) get_process(index).replica->set_shards(shards_, number);
   };
-  for (const uint16_t index : {0, 1, 2, 3}) apply_revision(index);
+  apply_revision(4);
+  run_for(kTiming.get_start_us(kEpoch) - now_us_);
   upload_epoch_for_one_shard();
   EXPECT_EQ(get_result(batch_), std::nullopt);
-  apply_revision(4);
-  run_for(3 * kSecondUs);
-  EXPECT_EQ(get_result(batch_), true);
-  EXPECT_NE(get_read_error(5, kEpoch, kEpoch), "");
   apply_revision(5);
-  EXPECT_EQ(get_read_error(5, kEpoch, kEpoch), "");
-  EXPECT_EQ(get_process(5).store->get_first_served_epoch(), kEpoch + 1);
-}
-
-// The shard is added by copying files, so `publish` saves no announcement.
-class CopiedShardTest : public LateShardTest {
- protected:
-  CopiedShardTest() {
-    start_three_epochs_earlier();
-    run_for(kSecondUs);
-  }
-
-  // `router` knows the shard, and uploads the epoch before it.
-  void upload_preceding_epoch(RouterId router) {
-    StoredObject manifest = make_manifest(kEpoch - 1);
-    manifest.id.source = router;
-    const NodeId writer{Role::kRouter, router};
-    start_writer(writer, {kTiming, shards_});
-    processes_.at(writer).uploader->add_objects(now_us_, {{manifest, kAllShards, 0, 2}});
-    run_for(kSecondUs / 2);
-  }
-
-  void apply_shard_everywhere() {
-    get_uploader().set_shards(shards_);
-    start_all_replicas();
-    run_for(5 * kSecondUs);
-  }
-};
-
-TEST_F(CopiedShardTest, ReplicaWithTheFilesAnnouncesItToItsPeers) {
-  add_shard(kEpoch, {0});
-  run_for(kSecondUs);
-  stop_replica(0);
-  run_for(kTiming.get_start_us(kEpoch) - now_us_);
-  upload_epoch_for_one_shard();
-  for (const uint16_t index : {1, 2}) EXPECT_FALSE(has_valid_copy(index, batch_));
-  apply_shard_everywhere();
-  expect_each_record_once_on_its_shard();
-}
-
-TEST_F(CopiedShardTest, UploadsOfTwoRoutersAnnounceItButThoseOfOneStopNothing) {
-  add_shard(kEpoch, {});
-  run_for(kTiming.get_start_us(kEpoch) - now_us_);
-  upload_preceding_epoch(1);
-  EXPECT_EQ(get_read_error(0), "");
-  upload_preceding_epoch(2);
-  for (const RouterId router : {1, 2}) processes_.erase({Role::kRouter, router});
-  shards_ = 1;
-  start_all_replicas();
-  shards_.first_epochs.push_back(kEpoch);
-  upload_epoch_for_one_shard();
-  for (const uint16_t index : {0, 1, 2}) EXPECT_FALSE(has_valid_copy(index, batch_));
-  apply_shard_everywhere();
-  expect_each_record_once_on_its_shard();
+  run_for(2 * kTiming.epoch_us);
+  EXPECT_EQ(read_quorum(0, kEpoch, kEpoch), get_contents({batch_, manifest_}));
 }
 
 // The router divides kEpoch between two shards, and restarts once it has the postponed first epoch.
@@ -335,15 +270,6 @@ TEST_P(PostponedShardTest, RouterThatAloneHasALaterFirstEpochSavesNoRecordTwice)
 }
 
 INSTANTIATE_TEST_SUITE_P(ByEpochCount, PostponedShardTest, testing::Values(1, 5));
-
-// Open: no message with the addition ever reaches replicas 1 and 2.
-TEST_F(CopiedShardTest, ReplicasThatAreCutOffSinceBeforeTheCopySaveAnUnsplitBatch) {
-  isolate_node(get_collector(0));
-  add_shard(kEpoch, {0});
-  run_for(kTiming.get_start_us(kEpoch) - now_us_);
-  upload_epoch_for_one_shard();
-  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(has_valid_copy(1, batch_)), "has_valid_copy");
-}
 
 }  // namespace
 }  // namespace flowstitch::collector

@@ -75,8 +75,8 @@ void ShardTest::start_replica(uint16_t index, const MaintenanceOptions& options)
   process.store.emplace(get_disk(index), StoreOptions{1, kTiming, [this] { return monotonic_us_; },
                                                       max_pending_bytes_});
   const ReplicaEnvironment environment{process, *process.store, process.executor, process.executor};
-  process.replica.emplace(ReplicaOptions{index, kTiming, options, shards_, is_shard_confirmed_},
-                          environment, get_time_us(get_collector(index)));
+  process.replica.emplace(ReplicaOptions{index, kTiming, options, shards_}, environment,
+                          get_time_us(get_collector(index)));
 }
 
 void ShardTest::start_all_replicas(const MaintenanceOptions& options) {

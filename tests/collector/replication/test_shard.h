@@ -101,7 +101,6 @@ class ShardTest : public testing::Test {
   std::map<NodeId, pb::ClockRecord> clock_records_;
   ShardLayout shards_;  // These three are for replicas that start later.
   uint64_t max_pending_bytes_ = StoreOptions().max_pending_bytes;
-  bool is_shard_confirmed_ = true;
   std::map<NodeId, MemoryDisk> disks_;
   std::map<NodeId, TestProcess> processes_;
   std::set<std::pair<NodeId, NodeId>> blocked_links_;

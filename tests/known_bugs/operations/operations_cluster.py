@@ -37,7 +37,7 @@ PACKET_BYTES = 128
 CLONE_NEWNET = 0x40000000
 SHARED_FILES = [
     "deployment.toml", "initial-topology.toml", "demands.csv", "ca.crt", "etcd-ca.crt",
-    "access.toml",
+    "access.toml", "revision",
 ]  # fmt: skip
 
 
@@ -348,12 +348,6 @@ class Cluster:
             return report if report and report["is_final"] else None
 
         return wait_until(read_final_report, f"final report of epoch {epoch}")
-
-    def wait_for_router_directory(self, name, router_name):
-        """Waits until the node has installed the revision that names it `router_name`."""
-        path = self.get_config_directory(name) / f"nodes/router-{router_name}/revision.toml"
-        marker = (self.admin_directory / "revision.toml").read_text()
-        wait_until(lambda: path.exists() and path.read_text() == marker, f"marker {path}")
 
     def back_up_collector(self, index):
         """Runs the documented tar command, and returns the archive's path."""

@@ -1,0 +1,1 @@
+add_module(MODULES collector/billing TEST_MODULES admin/publish)
