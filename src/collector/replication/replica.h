@@ -100,7 +100,6 @@ class Replica final : public StateMachine {
   void grant_credits(int64_t now_us);
   void refuse_malformed_uploads(const std::set<ObjectId>& ids);
   bool has_same_shards(const ObjectId& id, const pb::Upload& upload) const;
-  bool has_other_first_epoch(const ObjectId& id, std::string_view content) const;
   bool is_deferred(int64_t now_us, const ObjectId& id);
   bool is_refused(const ObjectId& id);
   bool can_acknowledge(Epoch epoch) const;

@@ -5,7 +5,6 @@
 #include "common/base/elapsed.h"
 #include "common/base/invariant.h"
 #include "common/base/log.h"
-#include "common/batch/batch_reader.h"
 #include "common/protocol/fence.h"
 #include "common/protocol/object_ids.h"
 
@@ -114,9 +113,6 @@ void Replica::answer_upload(int64_t now_us, NodeId source, const ObjectId& id,
     if (upload.is_probe() || !writer_.can_accept(now_us, id.kind)) {
       return request_content(now_us, source, id, upload.size());
     }
-    if (has_other_first_epoch(id, content.view())) {
-      return send_upload_reply(source, id, pb::UploadReply::DEFERRED);
-    }
     writer_.add_upload(now_us, id, content, upload.checksum());
   }
   credits_.remove_offer(id);
@@ -174,17 +170,6 @@ bool Replica::has_same_shards(const ObjectId& id, const pb::Upload& upload) cons
   const uint32_t expected_count = shards_.get_shard_count(id.epoch + 1);
   if (id.kind == ObjectKind::kRoutingHistory) return shard_count >= expected_count;
   return !is_router_object(id) || shard_count == expected_count;
-}
-
-// The shard count of an upload is the same in an added shard's first epoch and the one before it.
-// A router that takes one for the other would make this shard hide a batch, or serve another's.
-bool Replica::has_other_first_epoch(const ObjectId& id, std::string_view content) const {
-  const Epoch first_epoch = shards_.first_epochs[shard_];
-  if (id.kind != ObjectKind::kBatch || id.epoch > first_epoch) return false;
-  if (!is_well_formed(id, content)) return false;  // It is refused once the writer has seen that.
-  const uint16_t batch_shard = BatchReader(content).get_info().shard;
-  return id.epoch == first_epoch ? batch_shard != shard_
-                                 : batch_shard >= shards_.get_shard_count(id.epoch);
 }
 
 bool Replica::is_deferred(int64_t now_us, const ObjectId& id) {

@@ -299,17 +299,8 @@ void Uploader::start_group(int64_t now_us, Spool::GroupId group_id) {
 void Uploader::add_destinations(Upload& upload) {
   ObjectInfo& info = upload.info;
   const uint16_t expected_count = options_.shards.get_shard_count(info.id.epoch + 1);
-  if (is_for_postponed_shard(info)) {
-    // A replica states that it lacks the batch only in its reply to an unexpected count.
-    const uint16_t current_count = options_.shards.get_shard_count(info.id.epoch);
-    info.shard_count = current_count < expected_count ? current_count : info.shard + 1;
-    for (uint16_t replica = 0; replica < kReplicaCount; ++replica)
-      upload.replies.try_emplace(info.shard * kReplicaCount + replica);
-    return;
-  }
   const bool is_only_probed = needs_split(info);
-  // A postponement moves no flow off an older shard. A count beyond the known shards stays, because
-  // this process then has outdated files.
+  // A count beyond the known shards stays, because this process then has an outdated revision.
   if (!is_only_probed && info.shard_count <= options_.shards.get_shard_count()) {
     info.shard_count = expected_count;
   }

@@ -158,7 +158,6 @@ class Uploader final : public StateMachine {
   void send_withdrawal(NodeId collector, const std::string& encoded_id);
   void deliver_results(int64_t now_us);
 
-  bool is_for_postponed_shard(const ObjectInfo& info) const;
   bool needs_split(const ObjectInfo& info) const;
   bool can_split_group(Spool::GroupId group_id) const;
   void start_next_split(int64_t now_us);

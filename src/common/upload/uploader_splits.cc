@@ -1,5 +1,4 @@
-// The part of Uploader that replaces the batches which a router made before it knew of a shard, or
-// of its postponement.
+// The part of Uploader that replaces the batches which a router made before it knew of a shard.
 //
 // A replica that did not know of the shard either may have stored such a batch, and its peers then
 // copy it. A replacement would count its flows twice. The uploader therefore only probes for the
@@ -13,13 +12,7 @@
 
 namespace flowstitch {
 
-bool Uploader::is_for_postponed_shard(const ObjectInfo& info) const {
-  return info.id.kind == ObjectKind::kBatch && info.shard < options_.shards.get_shard_count() &&
-         info.id.epoch < options_.shards.first_epochs[info.shard];
-}
-
 bool Uploader::needs_split(const ObjectInfo& info) const {
-  if (is_for_postponed_shard(info)) return true;
   return info.id.kind == ObjectKind::kBatch &&
          std::max(info.shard_count, options_.shards.get_shard_count(0)) <
              options_.shards.get_shard_count(info.id.epoch);

@@ -1,6 +1,4 @@
 // A router that learns of a shard after it has made the batches of that shard's epochs.
-#include <iterator>
-
 #include "common/batch/batch_reader.h"
 #include "common/batch/shard.h"
 #include "common/protocol/manifest.pb.h"
@@ -219,57 +217,6 @@ TEST_F(LateShardTest, AnnouncementIsVoidOnceAnotherRevisionHasWonItsNumber) {
   run_for(2 * kTiming.epoch_us);
   EXPECT_EQ(read_quorum(0, kEpoch, kEpoch), get_contents({batch_, manifest_}));
 }
-
-// The router divides kEpoch between two shards, and restarts once it has the postponed first epoch.
-class PostponedShardTest : public LateShardTest, public testing::WithParamInterface<Epoch> {
- protected:
-  void upload_epoch_for_two_shards() {
-    UploaderOptions options{kTiming};
-    options.shards.first_epochs.push_back(kEpoch);
-    pb::Manifest manifest;
-    manifest.add_batches()->set_record_count(kRecordCount);
-    manifest_.content = SharedBytes(manifest.SerializeAsString());
-    start_writer(kRouter, options);
-    get_uploader().add_objects(now_us_, split_batches({batch_, manifest_}, 0, options));
-    run_for(kSecondUs);
-  }
-};
-
-TEST_P(PostponedShardTest, BatchForTheAddedShardIsSavedOnTheOlderOne) {
-  add_shard(kEpoch + GetParam());
-  upload_epoch_for_two_shards();
-  start_writer(kRouter, {kTiming, shards_});
-  run_for(4 * kSecondUs);
-  const Contents contents = read_quorum(0, kEpoch, kEpoch);
-  ASSERT_EQ(contents.size(), 3);
-  const auto manifest = parse_proto<pb::Manifest>(contents.at(manifest_.id));
-  std::vector<FlowRecord> records;
-  for (const pb::BatchReference& reference : manifest.batches()) {
-    EXPECT_EQ(reference.shard(), 0);
-    ObjectId id = batch_.id;
-    id.sequence = reference.sequence();
-    std::ranges::copy(decode_batch(contents.at(id)), std::back_inserter(records));
-  }
-  EXPECT_TRUE(std::ranges::is_permutation(records, decode_batch(batch_.content.view())));
-  EXPECT_EQ(read_quorum(3, kEpoch, kEpoch), GetParam() == 1 ? contents : Contents());
-  EXPECT_EQ(disks_[kRouter].get_used_bytes("spool"), 0);
-}
-
-TEST_P(PostponedShardTest, RouterThatAloneHasALaterFirstEpochSavesNoRecordTwice) {
-  add_shard(kEpoch);
-  for (const uint16_t index : {0, 1, 2}) block_link(kRouter, get_collector(index));
-  upload_epoch_for_two_shards();
-  blocked_links_.clear();
-  ShardLayout postponed_shards = shards_;
-  postponed_shards.first_epochs.back() += GetParam();
-  for (const ShardLayout& shards : {postponed_shards, shards_}) {
-    start_writer(kRouter, {kTiming, shards});
-    run_for(3 * kSecondUs);
-  }
-  expect_each_record_once_on_its_shard();
-}
-
-INSTANTIATE_TEST_SUITE_P(ByEpochCount, PostponedShardTest, testing::Values(1, 5));
 
 }  // namespace
 }  // namespace flowstitch::collector
