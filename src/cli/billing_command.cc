@@ -43,27 +43,15 @@ std::string send_conditional_registration(const ApiClient& client, ApiRequest re
   }
 }
 
-std::string fetch_registration_result(const ApiClient& client, const ApiRequest& request) {
-  if (request.get_flag("dry_run")) return client.fetch(request);
-  try {
-    return send_conditional_registration(client, request);
-  } catch (const Error& error) {
-    // The errors of a collector up to release 0.5.0.
-    const std::string_view message = error.what();
-    if (!message.starts_with("no route GET /v1/customers/version") &&
-        !message.starts_with("/v1/customers has no parameter 'expected_version'")) {
-      throw;
-    }
-    return client.fetch(request);
-  }
-}
-
 void send_registration(BillingOptions& options) {
   ApiRequest& request = options.request;
   request.method = "POST";
   request.parameters.emplace("file_name", options.table_path);
   request.body = read_file(options.table_path, kMaxRequestBodyBytes);
-  const std::string response = fetch_registration_result(make_api_client(options.client), request);
+  const ApiClient client = make_api_client(options.client);
+  const std::string response = request.get_flag("dry_run")
+                                   ? client.fetch(request)
+                                   : send_conditional_registration(client, request);
   const auto result = nlohmann::ordered_json::parse(response);
   const auto& ignored_columns = result.at("ignored_columns");
   if (!ignored_columns.empty()) {

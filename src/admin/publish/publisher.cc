@@ -64,7 +64,7 @@ Json wait_for_nodes(const ApiClient& client, uint64_t number, const PublishOptio
     const Json state = Json::parse(body);
     Json nodes = state.at("nodes_behind");
     // A node that knows a greater number ignores the revision.
-    for (const Json& node : state.value("nodes_ahead", Json::array())) nodes.push_back(node);
+    for (const Json& node : state.at("nodes_ahead")) nodes.push_back(node);
     const auto pending_count = std::count_if(nodes.begin(), nodes.end(), [](const Json& node) {
       return node.at("is_reporting") == true;
     });

@@ -45,10 +45,7 @@ std::string format_expected_loss(const Json& gap) {
   return gap.at("path_count") == 0 ? "-" : format_loss(gap.at("expected_loss"));
 }
 
-// Collectors before release 0.4.0 omit the measured figures.
-bool has_figure(const Json& totals, const char* name) {
-  return totals.contains(name) && !totals.at(name).is_null();
-}
+bool has_figure(const Json& totals, const char* name) { return !totals.at(name).is_null(); }
 
 std::string format_figure(const Json& totals, const char* name) {
   return has_figure(totals, name) ? format_coverage(totals.at(name)) : "-";

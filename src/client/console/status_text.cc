@@ -200,7 +200,7 @@ std::string format_revision(const Json& deployment, int64_t now_us) {
         {node.at("node"), format_age(node.at("last_report_us"), now_us), node.at("reason")});
   }
   std::vector<TextRow> ahead_rows = {{"NODE", "REVISION", "REMEDY"}};
-  for (const Json& node : deployment.value("nodes_ahead", Json::array())) {
+  for (const Json& node : deployment.at("nodes_ahead")) {
     ahead_rows.push_back({node.at("node"), node.at("revision").dump(), "publish again"});
   }
   return text + format_section("Nodes that are behind", "<><", rows) +
@@ -214,10 +214,8 @@ std::string format_status_text(const std::string& body) {
   return format_controller(status.at("controller"), status.at("time_us")) +
          format_version_timeline(status.at("controller")) +
          format_epoch_timeline(status.value("timeline", Json())) +
-         format_clock_errors(status.value("clock_errors", Json::array())) +
-         (status.contains("deployment")
-              ? "\n" + format_revision(status["deployment"], status.at("time_us"))
-              : "") +
+         format_clock_errors(status.value("clock_errors", Json::array())) + "\n" +
+         format_revision(status.at("deployment"), status.at("time_us")) +
          format_replicas(status.at("replicas"));
 }
 

@@ -15,21 +15,13 @@ namespace {
 
 constexpr int64_t kBatchChecksPerEpoch = 4;
 
-// Empty if the shard runs a release up to 0.5.0, which refuses the parameter.
-std::optional<pb::CoverageSummaryList> fetch_batch_counts(const ApiContext& context, uint16_t shard,
-                                                          const EpochRange& range,
-                                                          const std::stop_token& stop) {
+pb::CoverageSummaryList fetch_batch_counts(const ApiContext& context, uint16_t shard,
+                                           const EpochRange& range, const std::stop_token& stop) {
   ApiRequest request{.path = kSummariesPath,
                      .parameters = {{kBatchCountsParameter, "true"}},
                      .cancellation = stop};
   set_epoch_range(request, range);
-  std::string body;
-  try {
-    body = context.fetch_from_shard(shard, request);
-  } catch (const InputError&) {
-    return std::nullopt;
-  }
-  return parse_proto<pb::CoverageSummaryList>(body);
+  return parse_proto<pb::CoverageSummaryList>(context.fetch_from_shard(shard, request));
 }
 
 }  // namespace
@@ -74,8 +66,7 @@ bool check_remote_batches(const ApiContext& context, PeriodService& periods,
     if (named.empty()) return;
     auto list =
         fetch_batch_counts(context, shard, {named.front()->epoch, named.back()->epoch}, stop);
-    if (!list) return;
-    auto& held_counts = *list->mutable_batch_counts();
+    auto& held_counts = *list.mutable_batch_counts();
     for (const EpochFigures* figures : named) {
       const bool is_incomplete = held_counts[figures->epoch] < figures->batch_counts[shard];
       periods.get_evidence().set_shard_incomplete(figures->epoch, shard, is_incomplete);

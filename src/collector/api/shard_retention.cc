@@ -23,13 +23,8 @@ Epoch get_first_protected_epoch(const ApiContext& context) {
 
 // A replica that is cut off does not learn which epochs its peers let expire.
 Json fetch_replica_description(const ApiContext& context, uint16_t shard) {
-  try {
-    return Json::parse(context.fetch_from_shard(
-        shard, {.path = "/v1/replica", .parameters = {{"quorum", "true"}}}));
-  } catch (const InputError&) {
-    // Releases up to 0.5.0 refuse the parameter.
-    return Json::parse(context.fetch_from_shard(shard, {.path = "/v1/replica"}));
-  }
+  return Json::parse(
+      context.fetch_from_shard(shard, {.path = "/v1/replica", .parameters = {{"quorum", "true"}}}));
 }
 
 Epoch get_first_continuous_epoch(const Json& replica) {

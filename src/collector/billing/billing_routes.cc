@@ -212,12 +212,7 @@ std::string forward_registration(const ApiContext& context, BillingService& serv
     conditional.parameters.emplace("expected_version", std::to_string(version));
     try {
       return context.fetch_from_shard(kRegistryShard, conditional);
-    } catch (const InputError& error) {
-      // Releases up to 0.5.0 refuse the parameter.
-      if (std::string_view(error.what()).find("has no parameter 'expected_version'") !=
-          std::string_view::npos) {
-        return context.fetch_from_shard(kRegistryShard, request);
-      }
+    } catch (const InputError&) {
       const size_t sent_version =
           std::exchange(version, service.read_registry()->get_entry_count());
       if (version == sent_version) throw;

@@ -220,15 +220,13 @@ bool BillingService::close_period(const EpochRange& range,
       continue;
     }
     check_period();
-    std::optional<pb::BilledTotals> billed_totals;
+    pb::BilledTotals billed_totals;
     const TotalsSource source = make_recording_source(
         make_final_source(make_current_source(range), timing_), billed_totals);
     if (const auto statements = try_compute_statements(registry, {range}, source, cancellation)) {
       entry = log_.make_closing_entry(range, encode_bills(*statements, /*is_closed=*/true));
-      if (billed_totals) {
-        *entry.mutable_closed_periods(0)->mutable_billed_totals() =
-            write_blob(context_.store, billed_totals->SerializeAsString());
-      }
+      *entry.mutable_closed_periods(0)->mutable_billed_totals() =
+          write_blob(context_.store, billed_totals.SerializeAsString());
       billed_registry = registry;
     }
   }
@@ -444,19 +442,8 @@ pb::EpochTotalsList BillingService::fetch_totals(uint16_t shard, const EpochRang
   if (shard == context_.get_local_shard()) return read_shard_totals(range, timeout_us);
   ApiRequest request{.path = kShardTotalsPath};
   request.parameters.emplace("timeout_us", std::to_string(timeout_us));
-  const auto fetch_list = [&](const EpochRange& fetched_range) {
-    set_epoch_range(request, fetched_range);
-    return parse_proto<pb::EpochTotalsList>(context_.fetch_from_shard(shard, request));
-  };
-  try {
-    return fetch_list(range);
-  } catch (const InputError&) {
-    // Release 0.4.0 serves one day at a time.
-    const EpochRange day = split_by_day(range, timing_).front();
-    pb::EpochTotalsList list = fetch_list(day);
-    if (list.next_epoch() == 0) list.set_next_epoch(day.last + 1);
-    return list;
-  }
+  set_epoch_range(request, range);
+  return parse_proto<pb::EpochTotalsList>(context_.fetch_from_shard(shard, request));
 }
 
 }  // namespace flowstitch::collector

@@ -34,15 +34,12 @@ ShardTotalsReader filter_history(const ShardTotalsReader& read_history, TotalsFi
 
 }  // namespace
 
-TotalsSource make_recording_source(const TotalsSource& source,
-                                   std::optional<pb::BilledTotals>& billed_totals) {
-  billed_totals.emplace().set_has_earlier_epochs(source.has_earlier_epochs);
+TotalsSource make_recording_source(const TotalsSource& source, pb::BilledTotals& billed_totals) {
+  billed_totals.set_has_earlier_epochs(source.has_earlier_epochs);
   const auto read_list = [source, &billed_totals](uint16_t shard, const EpochRange& range) {
     pb::EpochTotalsList list = source.read_list(shard, range);
-    if (list.totals_hashes_size() != list.totals_size()) billed_totals.reset();
-    if (!billed_totals) return list;
-    while (billed_totals->shards_size() <= shard) billed_totals->add_shards();
-    billed_totals->mutable_shards(shard)->mutable_totals_hashes()->MergeFrom(list.totals_hashes());
+    while (billed_totals.shards_size() <= shard) billed_totals.add_shards();
+    billed_totals.mutable_shards(shard)->mutable_totals_hashes()->MergeFrom(list.totals_hashes());
     return list;
   };
   return {read_list, source.has_earlier_epochs};

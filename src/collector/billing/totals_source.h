@@ -19,10 +19,8 @@ struct TotalsSource {
   bool has_earlier_epochs = false;  // See StatementBuilder.
 };
 
-// `source`, which also lists what it returns in `billed_totals`. That becomes empty if a shard
-// states no hashes, as release 0.5.0 does.
-TotalsSource make_recording_source(const TotalsSource& source,
-                                   std::optional<pb::BilledTotals>& billed_totals);
+// `source`, which also lists what it returns in `billed_totals`.
+TotalsSource make_recording_source(const TotalsSource& source, pb::BilledTotals& billed_totals);
 
 // `source`, which throws UnavailableError for a list with provisional_epochs.
 TotalsSource make_final_source(const TotalsSource& source, const Timing& timing);

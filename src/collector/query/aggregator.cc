@@ -315,7 +315,7 @@ std::vector<ResultRow> Aggregator::find_top_groups(const RowOrder& order, uint64
               [&] { return candidates.get_min_rank(); }, &candidates))
         return candidates.take_rows();
     } catch (const InputError&) {
-      // Release 0.4.0 refuses the parameter, and chosen addresses can overfill one saved bucket.
+      // Chosen addresses can overfill one saved bucket.
       if (!shard_request_.get_flag(kSavedBucketsParameter)) throw;
     }
     shard_request_.parameters.erase(kSavedBucketsParameter);

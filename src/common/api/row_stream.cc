@@ -33,7 +33,6 @@ void visit_wire_fields(Row& row, RowLayout layout, Copier copy) {
   copy_fields(row.key.src_port, row.key.dst_port, row.key.protocol, row.tcp_flags, row.status,
               row.context, row.version, row.counters);
   if (layout == RowLayout::kRecord) copy_fields(row.merged_packets, row.merged_bytes);
-  // This has the size of a record, as which release 0.4.0 reads it.
   if (layout == RowLayout::kFlowWithUnprovenBytes) {
     copy_fields(row.merged_packets, row.unproven_bytes);
   }

@@ -27,7 +27,7 @@ class ShardBatchesTest : public testing::Test, protected LineNetwork {
   void save_remote_batch() { remote_.store.write_quorum({{kEpoch, ObjectKind::kBatch, 1, 1}}); }
 
   void call_remote_shard(uint16_t /*shard*/, const ApiRequest& request, const ByteSink& sink) {
-    if (is_earlier_release_ && (request.get_flag("quorum") || request.get_flag("batch_counts"))) {
+    if (refuses_requests_ && (request.get_flag("quorum") || request.get_flag("batch_counts"))) {
       throw InputError("unknown parameter");
     }
     if (request.path != "/v1/replica") {
@@ -57,7 +57,7 @@ class ShardBatchesTest : public testing::Test, protected LineNetwork {
                       get_time_us, std::bind_front(&ShardBatchesTest::call_remote_shard, this)};
   ClusterCoverage coverage_{context_, periods};
   int64_t oldest_remote_us_ = kTiming.get_start_us(kFirstTimedEpoch);
-  bool is_earlier_release_ = false;
+  bool refuses_requests_ = false;
 };
 
 TEST_F(ShardBatchesTest, AQueryClaimsNoBatchThatAnotherShardLacks) {
@@ -98,10 +98,10 @@ TEST_F(ShardBatchesTest, ARestartedCollectorKnowsOfTheLossWithoutAskingTheOtherS
   EXPECT_EQ(read_after_restart(), 1);
 }
 
-TEST_F(ShardBatchesTest, TrustsTheManifestsWhileAShardRunsAnEarlierRelease) {
-  is_earlier_release_ = true;
+TEST_F(ShardBatchesTest, DoesNotTrustTheManifestsIfAShardRefusesTheCheck) {
+  refuses_requests_ = true;
   now_us = kTiming.get_end_us(kEpoch + 100);
-  EXPECT_EQ(read_min_coverage(), 1);
+  EXPECT_THROW(read_min_coverage(), InputError);
 }
 
 TEST_F(ShardBatchesTest, LearnsAnExpiryOnlyFromAReplicaWithAQuorum) {

@@ -95,26 +95,18 @@ TEST_F(BillingTest, KeepsTotalsWhoseFlowsOnlyAnotherShardHasDeleted) {
   EXPECT_EQ(read_statements(), "a,0,600,0,80,80,1,1.0,1.0,0\n");
 }
 
-TEST_F(BillingTest, FetchesAllDaysAtOnceUnlessTheOtherShardRefuses) {
+TEST_F(BillingTest, FetchesAllDaysAtOnce) {
   constexpr int kEpochsPerDay = 1440;
   register_table("customer,prefix,from\na,10.0.0.0/8,2027-01-01\n");
   add_flows(0, 300);
   add_flows(9 * kEpochsPerDay, 300);
   now_us_ += 9 * kDayUs;
   int request_count = 0;
-  size_t max_day_count = SIZE_MAX;
   inspect_shard_request_ = [&](const ApiRequest& request) {
-    if (request.path != kShardTotalsPath) return;
-    ++request_count;
-    if (split_by_day(parse_epoch_range(request, kTiming, now_us_, 0), kTiming).size() >
-        max_day_count) {
-      throw InputError("the period must lie within one UTC day");
-    }
+    request_count += request.path == kShardTotalsPath;
   };
   EXPECT_EQ(read_columns({"outbound_bytes"}), "1200\n");
   EXPECT_EQ(request_count, 1);
-  max_day_count = 1;
-  EXPECT_EQ(read_columns({"outbound_bytes"}), "1200\n");
 }
 
 TEST_F(BillingTest, BillsAShardThatWasAddedDuringThePeriod) {
