@@ -26,13 +26,8 @@ bool is_authorized(NodeId writer, const ObjectId& id) {
   return writer.role == Role::kController && id.kind == ObjectKind::kVersion;
 }
 
-// A manifest is sent only after its batches are saved, so it duplicates no neighbor's record.
-bool is_subject_to_fences(const ObjectId& id) {
-  return id.kind == ObjectKind::kBatch && (id.sequence & kExemptBatchFlag) == 0;
-}
-
 std::vector<ObjectId> list_partial_fences(LocalStore& store, const ObjectId& id) {
-  if (!is_subject_to_fences(id)) return {};
+  if (!is_fenceable_batch(id)) return {};
   std::vector<ObjectId> fence_ids = store.list_ids(id.epoch, ObjectKind::kFence);
   std::erase_if(fence_ids, [&](const ObjectId& fence) {
     return !is_fence_for_router(fence, id.source) || !is_partial_fence(fence);
@@ -187,7 +182,7 @@ bool Replica::can_acknowledge(Epoch epoch) const {
 
 bool Replica::is_refused(const ObjectId& id) {
   if (id.epoch < store_.get_first_shard_epoch()) return true;
-  if (!is_subject_to_fences(id)) return false;
+  if (!is_fenceable_batch(id)) return false;
   return std::ranges::any_of(
       store_.list_ids(id.epoch, ObjectKind::kFence), [&](const ObjectId& fence) {
         return is_fence_for_router(fence, id.source) && is_complete_fence(fence);

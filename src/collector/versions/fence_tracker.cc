@@ -27,7 +27,7 @@ StoredObject make_refusing_fence(std::span<const VersionPointer> active, Epoch e
                                  RouterId router) {
   if (std::ranges::none_of(active,
                            [&](const auto& version) { return version->is_partly_fenced(router); }))
-    return make_fence(epoch, router, /*is_complete=*/true);
+    return make_fence(epoch, router, FenceKind::kComplete);
   auto moved = decode_range_table(router, active.front()->get_held_table(router));
   for (const VersionPointer& version : active) {
     const auto lost = subtract_contexts(decode_range_table(router, version->get_held_table(router)),
@@ -35,7 +35,7 @@ StoredObject make_refusing_fence(std::span<const VersionPointer> active, Epoch e
     moved = subtract_contexts(moved, subtract_contexts(moved, lost));
   }
   std::erase_if(moved, [](const auto& entry) { return is_exempt_from_fences(entry.context); });
-  return moved.empty() ? make_fence(epoch, router, /*is_complete=*/false)
+  return moved.empty() ? make_fence(epoch, router, FenceKind::kIncomplete)
                        : make_partial_fence(epoch, router, encode_range_table(moved));
 }
 
@@ -80,7 +80,7 @@ std::vector<StoredObject> FenceTracker::list_fences(std::span<const VersionPoint
         std::ranges::all_of(active, replaces_router);
     const auto id = static_cast<RouterId>(router);
     fences.push_back(refuses_records ? make_refusing_fence(active, epoch, id)
-                                     : make_fence(epoch, id, /*is_complete=*/false));
+                                     : make_fence(epoch, id, FenceKind::kIncomplete));
   }
   return fences;
 }
@@ -93,7 +93,7 @@ std::vector<StoredObject> FenceTracker::list_past_fences(std::span<const Version
   }
   std::vector<StoredObject> fences = list_fences(active, epoch);
   std::erase_if(fences, [](const StoredObject& fence) {
-    return !is_complete_fence(fence.id) && !is_partial_fence(fence.id);
+    return get_fence_kind(fence.id) == FenceKind::kIncomplete;
   });
   return fences;
 }

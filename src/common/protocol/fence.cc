@@ -15,7 +15,7 @@ StoredObject make_partial_fence(Epoch epoch, RouterId router, const pb::RangeTab
   std::string content = std::string(kPartialFenceHeader) + moved_ranges.SerializeAsString();
   return {{.epoch = epoch,
            .kind = ObjectKind::kFence,
-           .source = kPartialFenceSource,
+           .source = static_cast<uint16_t>(FenceKind::kPartial),
            .incarnation = XXH3_64bits(content.data(), content.size()),
            .sequence = router},
           SharedBytes(std::move(content))};

@@ -42,7 +42,8 @@ std::optional<UploadObject> cut_batch(UploadObject batch, RangesByHops& moved, F
   }
   if (rows.empty()) return std::nullopt;
   BatchInfo info = reader.get_info();
-  batch.object.id.sequence = info.sequence |= kExemptBatchFlag;
+  batch.object.id.sequence = info.sequence =
+      BatchSequence{BatchSequence::decode(info.sequence).index, /*is_exempt=*/true}.encode();
   batch.record_count = static_cast<uint32_t>(rows.size());
   batch.object.content =
       SharedBytes(encode_batch(info, batch.record_count, [&](uint32_t index, FlowRecord& record) {

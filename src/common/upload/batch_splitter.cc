@@ -24,9 +24,9 @@ void split_batch(const StoredObject& batch, uint32_t first_sequence, const Uploa
     const std::vector<uint32_t>& rows = shard_rows[info.shard];
     if (rows.empty()) continue;
     ObjectId id = batch.id;
-    const uint32_t index = batch.id.sequence & ~kExemptBatchFlag;
-    id.sequence = info.sequence = (first_sequence + index * shard_count + info.shard) |
-                                  (batch.id.sequence & kExemptBatchFlag);
+    BatchSequence sequence = BatchSequence::decode(batch.id.sequence);
+    sequence.index = first_sequence + sequence.index * shard_count + info.shard;
+    id.sequence = info.sequence = sequence.encode();
     const auto record_count = static_cast<uint32_t>(rows.size());
     const auto read_record = [&](uint32_t index, FlowRecord& record) {
       record = reader.read_record(rows[index]);

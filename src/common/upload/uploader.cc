@@ -388,8 +388,7 @@ bool Uploader::needs_probe(const Upload& upload, uint16_t collector_index) const
   const auto is_in_shard = [&](uint16_t index) {
     return index / kReplicaCount == collector_index / kReplicaCount;
   };
-  return id.kind == ObjectKind::kBatch && (id.sequence & kExemptBatchFlag) == 0 &&
-         id.epoch <= last_delayed_epoch_ + kReturnEpochCount &&
+  return is_fenceable_batch(id) && id.epoch <= last_delayed_epoch_ + kReturnEpochCount &&
          std::ranges::count_if(upload.accepting_collectors, is_in_shard) < kQuorumSize;
 }
 

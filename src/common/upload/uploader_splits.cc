@@ -49,7 +49,8 @@ void Uploader::start_split(int64_t now_us, Spool::GroupId group_id) {
   std::vector<StoredObject> objects;
   uint32_t first_sequence = 0;
   for (const ObjectLocation& object : spool_.get_groups().at(group_id).objects) {
-    first_sequence = std::max(first_sequence, (object.info.id.sequence & ~kExemptBatchFlag) + 1);
+    first_sequence =
+        std::max(first_sequence, BatchSequence::decode(object.info.id.sequence).index + 1);
     const Upload& upload = uploads_.at(object.info.id);
     if (upload.has_result ||
         (upload.info.id.kind == ObjectKind::kManifest && groups_.at(group_id).has_failure)) {

@@ -106,7 +106,7 @@ void EpochEncoder::plan_next_slots() {
 void EpochEncoder::encode_planned_batch(const PlannedBatch& batch) {
   pb::EpochCheckpoint& checkpoint = state_.checkpoint;
   const uint32_t sequence =
-      static_cast<uint32_t>(state_.batches.size()) | (batch.is_exempt ? kExemptBatchFlag : 0);
+      BatchSequence{static_cast<uint32_t>(state_.batches.size()), batch.is_exempt}.encode();
   const auto record_count = static_cast<uint32_t>(batch.slots.size());
   const BatchInfo info{
       get_epoch(), checkpoint.incarnation(), checkpoint.manifest().clock_error_us(),

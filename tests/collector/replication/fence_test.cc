@@ -51,7 +51,8 @@ TEST_F(FenceTest, ExemptBatchesAndAllCountersAreSaved) {
   manifest.mutable_link_readings()->add_links()->set_sent_byte_count(1500);
   manifest.mutable_measurement()->add_contexts()->set_byte_count(1400);
   manifest.mutable_measurement()->mutable_audit_list()->add_record_fingerprints(1);
-  const StoredObject exempt_batch = make_batch(kEpoch, kExemptBatchFlag | 1);
+  const StoredObject exempt_batch =
+      make_batch(kEpoch, BatchSequence{1, /*is_exempt=*/true}.encode());
   upload_objects({batch_,
                   exempt_batch,
                   {make_manifest(kEpoch).id, SharedBytes(manifest.SerializeAsString())}});
@@ -158,7 +159,7 @@ class PartialFenceTest : public ShardTest {
     EXPECT_EQ(read_saved_flows(), kept_flows_);
     const pb::Manifest saved = decode_manifest(read_quorum(0).at(make_manifest(kEpoch).id));
     ASSERT_EQ(saved.batches_size(), 1);
-    EXPECT_EQ(saved.batches(0).sequence(), kExemptBatchFlag);
+    EXPECT_EQ(saved.batches(0).sequence(), 0x8000'0000);
     EXPECT_EQ(saved.batches(0).record_count(), kept_flows_.size());
     const auto& audited = saved.measurement().audit_list().record_fingerprints();
     EXPECT_EQ(std::multiset(audited.begin(), audited.end()), kept_flows_);

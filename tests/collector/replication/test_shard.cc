@@ -31,7 +31,8 @@ StoredObject make_manifest(Epoch epoch) {
 }
 
 StoredObject make_fence(Epoch epoch, bool is_complete) {
-  return {make_fence_id(epoch, kRouter.index, is_complete),
+  return {make_fence_id(epoch, kRouter.index,
+                        is_complete ? FenceKind::kComplete : FenceKind::kIncomplete),
           SharedBytes(std::string(kFenceContent))};
 }
 

@@ -78,8 +78,8 @@ class VersionServiceTest : public testing::Test, public Transport, public TaskEx
 
   bool has_complete_fence(Epoch epoch_offset) {
     const Epoch epoch = kCutoverEpoch + epoch_offset;
-    return std::ranges::count(store_.read_local(epoch)->objects, make_fence_id(epoch, 0, true),
-                              &StoredObject::id) > 0;
+    return std::ranges::count(store_.read_local(epoch)->objects,
+                              make_fence_id(epoch, 0, FenceKind::kComplete), &StoredObject::id) > 0;
   }
 
   // The routers hold version 2 in time, and the leader states that.

@@ -21,7 +21,7 @@ TEST_F(RouterTest, FlowsThatPassNoOtherRouterHaveBatchesThatNoFenceRefuses) {
   for (const UploadObject& upload : epochs_.at(0)) {
     if (upload.object.id.kind != ObjectKind::kBatch) continue;
     for (const FlowRecord& record : decode_batch(upload.object.content.view())) {
-      EXPECT_EQ((upload.object.id.sequence & kExemptBatchFlag) != 0,
+      EXPECT_EQ(BatchSequence::decode(upload.object.id.sequence).is_exempt,
                 record.context.next == kNoRouter);
     }
   }
