@@ -1,6 +1,7 @@
 #include "collector/billing/epoch_totals.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <xxhash.h>
 
 #include <algorithm>
 #include <map>
@@ -19,6 +20,13 @@ const PortCount* find_port_count(std::span<const RouterCounters> routers, const 
   if (id.router >= routers.size()) return nullptr;
   const auto entry = routers[id.router].ports.find(id.port);
   return entry == routers[id.router].ports.end() ? nullptr : &entry->second;
+}
+
+// XXH3 of a short text and a small seed equals that of a similar text and another seed, so the keys
+// of two port accounts can be equal. The result is never 0.
+uint32_t compute_customer_check(const AccountTable& table, AccountId account) {
+  const std::string& name = table.get_registry().get_accounts()[account].customer;
+  return static_cast<uint32_t>(XXH3_64bits(name.data(), name.size())) | 1;
 }
 
 // Empty if no manifest lists any of the ports.
@@ -154,6 +162,7 @@ void add_port_totals(std::span<const RouterCounters> routers, const AccountTable
   for (const auto& [account, account_ports] : ports) {
     if (auto port_totals = sum_ports(account_ports, routers, timing)) {
       port_totals->set_account_key(table.get_key(account));
+      port_totals->set_customer_check(compute_customer_check(table, account));
       *totals.add_ports() = std::move(*port_totals);
     }
   }
@@ -163,7 +172,8 @@ void add_port_totals(std::span<const RouterCounters> routers, const AccountTable
 // The position of each key in the totals.
 struct TotalsReader::Index {
   absl::flat_hash_map<uint64_t, int> prefix_positions;
-  absl::flat_hash_map<uint64_t, const pb::PortTotals*> ports;
+  // By key and customer check. Null if several entries have them.
+  absl::flat_hash_map<std::pair<uint64_t, uint32_t>, const pb::PortTotals*> ports;
 };
 
 struct TotalsReader::EarlierTable {
@@ -221,7 +231,11 @@ void TotalsReader::set_totals(const pb::EpochTotals* totals, int64_t start_us) {
   for (int position = 0; position < keys.size(); ++position) {
     index_->prefix_positions[keys[position]] = position;
   }
-  for (const pb::PortTotals& port : totals->ports()) index_->ports[port.account_key()] = &port;
+  for (const pb::PortTotals& port : totals->ports()) {
+    const auto [entry, is_new] =
+        index_->ports.try_emplace({port.account_key(), port.customer_check()}, &port);
+    if (!is_new) entry->second = nullptr;
+  }
 
   if (is_dense || totals->prefix_digest() == table_.get_digest(Basis::kPrefix)) return;
   if (RegistryVersion version = get_registry_version(*totals);
@@ -270,7 +284,9 @@ std::optional<AccountBytes> TotalsReader::find_sparse_bytes(uint64_t key) const 
 }
 
 const pb::PortTotals* TotalsReader::find_port_totals(AccountId account) const {
-  const auto entry = index_->ports.find(table_.get_key(account));
+  const uint64_t key = table_.get_key(account);
+  auto entry = index_->ports.find({key, compute_customer_check(table_, account)});
+  if (entry == index_->ports.end()) entry = index_->ports.find({key, 0});
   return entry == index_->ports.end() ? nullptr : entry->second;
 }
 

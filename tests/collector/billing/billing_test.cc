@@ -387,6 +387,21 @@ TEST_F(BillingTest, BillsPortsFromCountersWhateverTheCoverageOfFlows) {
             "a,prefix,0,0,0,0.0,0.25,1\na,port,600,300,80,0.0,0.25,1\n");
 }
 
+// The two customers have the same account key.
+TEST_F(BillingTest, PortCustomersWithSimilarShortNamesGetTheirOwnBytes) {
+  register_table("customer,router,port,from\np20,ams,p20,2027-01-01\np27,ams,p27,2027-01-01\n");
+  add_flows(0, 30);
+  StoredObject object = make_port_manifest(kFirstEpoch, 0, 300);
+  auto manifest = parse_proto<pb::Manifest>(object.content.view());
+  manifest.mutable_measurement()->mutable_ports(0)->set_name("p20");
+  pb::PortMeasurement& port = *manifest.mutable_measurement()->add_ports();
+  port.set_name("p27");
+  port.set_ingress_byte_count(700);
+  object.content = SharedBytes(manifest.SerializeAsString());
+  shards_[0].store.write_quorum(object);
+  EXPECT_EQ(read_columns({"customer", "outbound_bytes"}), "p20,300\np27,700\n");
+}
+
 TEST_F(BillingTest, ARegistrationDuringARequestLeavesNoEpochMissing) {
   register_table(
       "customer,prefix,from\nbusy,10.0.0.0/24,2027-01-01\nidle,10.0.1.0/24,2027-01-01\n");
