@@ -360,6 +360,8 @@ void Recorder::apply_assignment(RouterAssignment assignment) {
       assignment_.versions.empty() ? nullptr : assignment_.versions.back();
   for (const RouterVersionPointer& version : assignment.versions) {
     if (version->number <= assignment_.get_newest_version()) continue;
+    // A new link's context that has had no packet lacks no flow, so the version can grant it.
+    for (const auto& entry : version->ranges) sampler_.add_context(entry.first);
     if (previous) schedule_cutover(*previous, *version);
     previous = version;
   }

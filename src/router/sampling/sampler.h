@@ -63,8 +63,13 @@ class Sampler {
   // have 2 MiB more than it uses, so a caller should first free the previous one.
   void allow_huge_pages() { table_.set_huge_page_slot_count(previous_record_count_); }
   // Gives the next ContextIndex to `hops`, unless it has one or max_context_count is reached.
-  void add_context(uint32_t hops) { contexts_.find_or_add_context(hops); }
-  // `handler` gets the hops of each context that a packet adds, before that packet is selected. It
+  void add_context(uint32_t hops) {
+    const ContextIndex known_count = contexts_.get_context_count();
+    contexts_.find_or_add_context(hops);
+    if (contexts_.get_context_count() > known_count && handle_new_context_)
+      handle_new_context_(hops);
+  }
+  // `handler` gets the hops of each new context, before its first packet is selected. It
   // may call set_claims.
   void set_context_handler(std::function<void(uint32_t)> handler) {
     handle_new_context_ = std::move(handler);
