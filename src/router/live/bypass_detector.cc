@@ -10,21 +10,26 @@ namespace flowstitch::router {
 
 std::optional<CaptureDrop> BypassDetector::compare_counters(int64_t now_us, int64_t required_us) {
   constexpr int64_t kLogIntervalUs = 600 * kSecondUs;
-  if (compared_us_ == sample_us_) {
+  if (compared_us_ == sample_us_ && !pending_sample_.valid()) {
     const bool has_change = monitor_.take_change();
     if (!has_change && sample_us_ >= required_us &&
         !has_elapsed(now_us, sample_us_, sample_interval_us_))
       return std::nullopt;
-    take_samples(now_us, has_change);
+    // The second sample of an interface sets the limit against which later ones are compared.
+    sample_interval_us_ =
+        has_change || sample_us_ == 0 ? 2 * kMaxSoftwareCounterDelayUs : kSecondUs;
+    sample_us_ = now_us;
+    pending_sample_ = std::async(std::launch::async, &BypassDetector::take_sample, this, now_us,
+                                 has_change, std::exchange(port_map_, {}));
+  }
+  if (pending_sample_.valid()) {
+    if (pending_sample_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+      return std::nullopt;
+    add_sample(pending_sample_.get());
   }
   const auto count_unseen_frames = [this](const auto& entry) {
     return entry.second.comparison.count_unseen_frames(count_seen_frames(entry.first));
   };
-  if (port_check_.valid()) {
-    if (port_check_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
-      return std::nullopt;
-    port_check_.get();
-  }
   if (!has_elapsed(now_us, sample_us_, kMaxHookDelayUs) &&
       std::ranges::any_of(buckets_, count_unseen_frames)) {
     return std::nullopt;
@@ -49,40 +54,46 @@ std::optional<CaptureDrop> BypassDetector::compare_counters(int64_t now_us, int6
   return drop;
 }
 
-void BypassDetector::take_samples(int64_t now_us, bool has_change) {
-  // The second sample of an interface sets the limit against which later ones are compared.
-  sample_interval_us_ = has_change || sample_us_ == 0 ? 2 * kMaxSoftwareCounterDelayUs : kSecondUs;
-  KernelInterfaces interfaces = list_kernel_interfaces();
-  detect_xdp(interfaces, now_us);
+BypassDetector::Sample BypassDetector::take_sample(int64_t now_us, bool has_change,
+                                                   std::optional<InterfaceMap> port_map) const {
+  Sample sample{list_kernel_interfaces(), std::vector<uint64_t>(kInterfaceBucketCount)};
+  for (const auto& entry : sample.interfaces) {
+    const size_t bucket_index = entry.first % kInterfaceBucketCount;
+    sample.seen_counts[bucket_index] = count_seen_frames(bucket_index);
+  }
+  sample.end_us = clock_.read_time_us();
+  if (ports_) ports_->check_counters(sample.interfaces, now_us, has_change, std::move(port_map));
+  return sample;
+}
+
+void BypassDetector::add_sample(const Sample& sample) {
+  detect_xdp(sample.interfaces);
   std::map<size_t, std::pair<Bucket, DriverCounts>> samples;
-  for (const auto& [index, interface] : interfaces) {
+  for (const auto& [index, interface] : sample.interfaces) {
     if (!monitor_.has_filters(index)) continue;
     auto& [bucket, driver] = samples[index % kInterfaceBucketCount];
     bucket.interface_indexes.push_back(index);
     driver.add_interface(interface, false);
-    if (monitor_.find_role(index, now_us).is_captured() || monitor_.carries_captured_vlan(index))
+    if (monitor_.find_role(index, sample_us_).is_captured() ||
+        monitor_.carries_captured_vlan(index))
       bucket.name = interface.name;
   }
   std::erase_if(samples, [](const auto& entry) { return entry.second.first.name.empty(); });
   std::erase_if(buckets_, [&](const auto& entry) { return !samples.contains(entry.first); });
-  for (auto& [index, sample] : samples) {
+  for (auto& [index, entry] : samples) {
     Bucket& bucket = buckets_[index];
-    if (bucket.interface_indexes != sample.first.interface_indexes)
-      bucket = std::move(sample.first);
-    const uint64_t seen_count = count_seen_frames(index);
-    bucket.comparison.add_sample({now_us, clock_.read_time_us()}, seen_count, sample.second);
+    if (bucket.interface_indexes != entry.first.interface_indexes) bucket = std::move(entry.first);
+    bucket.comparison.add_sample({sample_us_, sample.end_us}, sample.seen_counts[index],
+                                 entry.second);
   }
-  sample_us_ = now_us;
-  if (ports_ == nullptr) return;
-  port_check_ = std::async(std::launch::async, &PortCounters::check_counters, ports_,
-                           std::move(interfaces), now_us, has_change, std::exchange(port_map_, {}));
 }
 
 // No counter shows whether such a program passes every frame.
-void BypassDetector::detect_xdp(const KernelInterfaces& interfaces, int64_t now_us) {
+void BypassDetector::detect_xdp(const KernelInterfaces& interfaces) {
   const bool had_xdp = std::exchange(has_xdp_, false);
   for (const int index : find_xdp_interfaces(interfaces)) {
-    if (!interfaces.contains(index) || !monitor_.find_role(index, now_us).is_captured()) continue;
+    if (!interfaces.contains(index) || !monitor_.find_role(index, sample_us_).is_captured())
+      continue;
     has_xdp_ = true;
     if (had_xdp) continue;
     log_error(
@@ -90,7 +101,8 @@ void BypassDetector::detect_xdp(const KernelInterfaces& interfaces, int64_t now_
         interfaces.at(index).name);
   }
   if (had_xdp || has_xdp_)
-    xdp_drop_ = CaptureDrop{sample_us_ == 0 ? now_us : std::min(sample_us_, now_us), now_us + 1};
+    xdp_drop_ = CaptureDrop{compared_us_ == 0 ? sample_us_ : std::min(compared_us_, sample_us_),
+                            sample_us_ + 1};
 }
 
 uint64_t BypassDetector::count_seen_frames(size_t bucket_index) const {

@@ -39,8 +39,16 @@ class BypassDetector {
     int64_t logged_us = 0;
   };
 
-  void take_samples(int64_t now_us, bool has_change);
-  void detect_xdp(const KernelInterfaces& interfaces, int64_t now_us);
+  struct Sample {
+    KernelInterfaces interfaces;
+    std::vector<uint64_t> seen_counts;  // By bucket.
+    int64_t end_us = 0;
+  };
+
+  // Runs on a thread, because its time grows with the number of interfaces.
+  Sample take_sample(int64_t now_us, bool has_change, std::optional<InterfaceMap> port_map) const;
+  void add_sample(const Sample& sample);
+  void detect_xdp(const KernelInterfaces& interfaces);
   uint64_t count_seen_frames(size_t bucket_index) const;
 
   const CaptureClock& clock_;
@@ -48,13 +56,13 @@ class BypassDetector {
   InterfaceMonitor& monitor_;
   PortCounters* ports_;
   std::optional<InterfaceMap> port_map_;
-  std::future<void> port_check_;  // On a thread, because its time grows with the number of ports.
   std::map<size_t, Bucket> buckets_;
-  bool has_xdp_ = false;  // At sample_us_.
+  bool has_xdp_ = false;  // At compared_us_, or at sample_us_ once that sample has been added.
   std::optional<CaptureDrop> xdp_drop_;
   int64_t sample_us_ = 0;
   int64_t compared_us_ = 0;  // Differs from sample_us_ while frames may be on their way to a hook.
   int64_t sample_interval_us_ = 0;
+  std::future<Sample> pending_sample_;  // Last, because its destructor waits for the thread.
 };
 
 }  // namespace flowstitch::router

@@ -43,7 +43,7 @@ InterfaceMonitor::InterfaceMonitor(InterfaceMap map, const CaptureProgram& progr
   // If this fails, an overflow is more likely, and is a gap.
   setsockopt(notification_socket_.get(), SOL_SOCKET, SO_RCVBUFFORCE, &kNotificationBufferBytes,
              sizeof(kNotificationBufferBytes));
-  scan_interfaces(0);
+  scan_interfaces(list_kernel_interfaces(), 0);
   update_port_names();
   if (has_attach_error_) {
     throw Error("live capture cannot start until every interface accepts the filter or is ignored");
@@ -53,12 +53,22 @@ InterfaceMonitor::InterfaceMonitor(InterfaceMap map, const CaptureProgram& progr
 
 bool InterfaceMonitor::maintain_filters(int64_t now_us) {
   const Notifications notifications = read_notifications();
-  // A failed attempt causes notifications itself, so only the interval triggers the next one.
-  const bool is_scan_due = (notifications.has_change && !has_attach_error_) ||
-                           has_elapsed(now_us, scan_us_, kScanIntervalUs);
-  has_change_ |= notifications.has_change && is_scan_due;
   const bool was_complete = !has_attach_error_ && !notifications.has_unverifiable_interface;
-  return (!is_scan_due || scan_interfaces(now_us)) && was_complete;
+  // A failed attempt causes notifications itself, so only the interval triggers the next one.
+  if (has_attach_error_ ? has_elapsed(now_us, scan_us_, kScanIntervalUs)
+                        : notifications.has_change || scan_us_ == 0) {
+    has_change_ |= notifications.has_change;
+    is_listing_outdated_ = true;
+    return scan_interfaces(list_kernel_interfaces(), now_us) && was_complete;
+  }
+  if (!listing_.valid() && has_elapsed(now_us, scan_us_, kScanIntervalUs)) {
+    listing_ = std::async(std::launch::async, list_kernel_interfaces);
+    is_listing_outdated_ = false;
+  }
+  if (!listing_.valid() || listing_.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+    return was_complete;
+  const KernelInterfaces kernel_interfaces = listing_.get();
+  return (is_listing_outdated_ || scan_interfaces(kernel_interfaces, now_us)) && was_complete;
 }
 
 InterfaceMonitor::Notifications InterfaceMonitor::read_notifications() {
@@ -96,10 +106,9 @@ InterfaceMonitor::Notifications InterfaceMonitor::read_notifications() {
 }
 
 // Returns false if an interface that may have sent a packet was without its filter.
-bool InterfaceMonitor::scan_interfaces(int64_t now_us) {
+bool InterfaceMonitor::scan_interfaces(const KernelInterfaces& kernel_interfaces, int64_t now_us) {
   scan_us_ = now_us;
   has_attach_error_ = false;
-  const KernelInterfaces kernel_interfaces = list_kernel_interfaces();
   for (auto& [index, interface] : interfaces_) {
     if (interface.removed_us || kernel_interfaces.contains(index)) continue;
     interface.removed_us = now_us;

@@ -2,6 +2,7 @@
 
 #include <array>
 #include <cstdint>
+#include <future>
 #include <list>
 #include <map>
 #include <optional>
@@ -120,7 +121,7 @@ class InterfaceMonitor {
   };
 
   Notifications read_notifications();
-  bool scan_interfaces(int64_t now_us);
+  bool scan_interfaces(const KernelInterfaces& kernel_interfaces, int64_t now_us);
   CachedRole look_up_role(int interface_index) const;
   const CachedRole& find_cached_role(int interface_index) {
     CachedRole& cached = cached_roles_[static_cast<size_t>(interface_index) % cached_roles_.size()];
@@ -157,7 +158,11 @@ class InterfaceMonitor {
   int last_checked_index_ = 0;
   bool has_attach_error_ = false;
   bool has_change_ = false;
-  int64_t scan_us_ = 0;
+  int64_t scan_us_ = 0;  // 0 if a scan is due at once.
+  // For the next scan without a notification. With 1,000 interfaces, listing them takes as long as
+  // a ring may last.
+  std::future<KernelInterfaces> listing_;
+  bool is_listing_outdated_ = false;
 };
 
 }  // namespace flowstitch::router

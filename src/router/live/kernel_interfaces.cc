@@ -1,6 +1,5 @@
 #include "router/live/kernel_interfaces.h"
 
-#include <ifaddrs.h>
 #include <linux/rtnetlink.h>
 #include <net/if.h>
 #include <net/if_arp.h>
@@ -15,7 +14,6 @@
 #include <array>
 #include <cstring>
 #include <fstream>
-#include <memory>
 #include <set>
 #include <string_view>
 #include <utility>
@@ -43,16 +41,10 @@ constexpr auto kTunnelPortAttributes =
                                                      {"sit", IFLA_IPTUN_ENCAP_DPORT},
                                                      {"vxlan", IFLA_VXLAN_PORT}});
 
-void add_routable_address(const sockaddr& address, std::set<std::string>& addresses) {
-  if (address.sa_family == AF_INET) {
-    const in_addr& ipv4 = reinterpret_cast<const sockaddr_in&>(address).sin_addr;
-    if (ntohl(ipv4.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET) return;
-    addresses.emplace(reinterpret_cast<const char*>(&ipv4), sizeof(ipv4));
-  } else if (address.sa_family == AF_INET6) {
-    const in6_addr& ipv6 = reinterpret_cast<const sockaddr_in6&>(address).sin6_addr;
-    if (IN6_IS_ADDR_LOOPBACK(&ipv6) || IN6_IS_ADDR_LINKLOCAL(&ipv6)) return;
-    addresses.emplace(reinterpret_cast<const char*>(&ipv6), sizeof(ipv6));
-  }
+bool is_routable_address(int family, std::string_view bytes) {
+  if (family == AF_INET) return !bytes.empty() && bytes[0] != IN_LOOPBACKNET;
+  const auto ipv6 = read_netlink_value<in6_addr>(bytes);
+  return family == AF_INET6 && !IN6_IS_ADDR_LOOPBACK(&ipv6) && !IN6_IS_ADDR_LINKLOCAL(&ipv6);
 }
 
 std::string find_text_attribute(std::string_view attributes, int type) {
@@ -74,6 +66,9 @@ KernelInterface parse_link(const ifinfomsg& link, std::string_view attributes) {
       .is_bond_member = find_text_attribute(details, IFLA_INFO_SLAVE_KIND) == "bond",
       .is_bridge_port = find_text_attribute(details, IFLA_INFO_SLAVE_KIND) == "bridge",
       .is_up = (link.ifi_flags & IFF_UP) != 0,
+      .has_had_no_carrier =
+          read_netlink_value<uint8_t>(find_attribute(attributes, IFLA_CARRIER)) == 0 &&
+          read_netlink_value<uint32_t>(find_attribute(attributes, IFLA_CARRIER_UP_COUNT)) == 0,
       .received_count = counts.rx_packets,
       .transmitted_count = counts.tx_packets,
       .dropped_count = counts.rx_dropped + counts.rx_nohandler};
@@ -163,13 +158,17 @@ std::set<int> add_upper_interfaces(const KernelInterfaces& interfaces, std::set<
 }
 
 std::vector<std::string> list_routable_addresses() {
-  ifaddrs* first_entry = nullptr;
-  if (getifaddrs(&first_entry) != 0) throw Error("cannot list addresses: {}", strerror(errno));
-  const std::unique_ptr<ifaddrs, void (*)(ifaddrs*)> owner(first_entry, freeifaddrs);
   std::set<std::string> addresses;
-  for (const ifaddrs* entry = first_entry; entry != nullptr; entry = entry->ifa_next) {
-    if (entry->ifa_addr != nullptr) add_routable_address(*entry->ifa_addr, addresses);
-  }
+  const auto add_address = [&](const ifaddrmsg& header, std::string_view attributes) {
+    // With a peer, IFA_ADDRESS is the peer's.
+    std::string_view bytes = find_attribute(attributes, IFA_LOCAL);
+    if (bytes.empty()) bytes = find_attribute(attributes, IFA_ADDRESS);
+    if (is_routable_address(header.ifa_family, bytes)) addresses.emplace(bytes);
+  };
+  // getifaddrs would also list all interfaces, which takes much longer.
+  const int error = NetlinkSocket(NETLINK_ROUTE)
+                        .send_request(RTM_GETADDR, NLM_F_DUMP, ifaddrmsg{}, "", add_address);
+  if (error != 0) throw Error("cannot list addresses: {}", strerror(error));
   return {addresses.begin(), addresses.end()};
 }
 

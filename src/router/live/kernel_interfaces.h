@@ -27,11 +27,14 @@ struct KernelInterface {
   bool is_bond_member = false;
   bool is_bridge_port = false;
   bool is_up = false;
-  uint64_t received_count = 0;  // The driver's counts of frames.
+  bool has_had_no_carrier = false;  // Since it was created.
+  uint64_t received_count = 0;      // The driver's counts of frames.
   uint64_t transmitted_count = 0;
   uint64_t dropped_count = 0;  // On arrival, before or after the ingress filters.
 
-  bool may_have_traffic() const { return is_up || received_count > 0 || transmitted_count > 0; }
+  bool may_have_traffic() const {
+    return (is_up && !has_had_no_carrier) || received_count > 0 || transmitted_count > 0;
+  }
   bool is_tunnel() const;
 };
 

@@ -58,17 +58,14 @@ class ChangingPorts : public LiveSource {
 
   // The interfaces are down, and have the alias of a port.
   void add_ports(int count) {
-    std::ofstream commands(batch_path_);
+    std::string lines;
     for (int index = 0; index < count; ++index) {
-      commands << fmt::format(
+      lines += fmt::format(
           "link add port{0} type veth peer name peer-{0}\nlink set port{0} alias customer:c{0}\n",
           index);
     }
-    commands.close();
-    run_shell(fmt::format("ip -batch {0} && rm {0}", batch_path_));
+    run_ip(lines);
   }
-
-  const std::string batch_path_ = fmt::format("/tmp/flowstitch-ports-{}", getpid());
 };
 
 INSTANTIATE_TEST_SUITE_P(, ChangingPorts, testing::Values(false), name_delivery_mode);
@@ -168,17 +165,26 @@ TEST_P(ChangingPorts, AnInterfaceThatTheFormerMapIgnoredIsNoGap) {
   expect_working_capture();
 }
 
+TEST_P(ChangingPorts, AnInterfaceThatIsUpAtOnceButHasHadNoCarrierIsNoGap) {
+  start_process(make_map({{"in0", ""}, {"port0", "idle"}, {"port1", "added"}}));
+  run_ip("link add port1 up type veth peer name peer1");
+  const int64_t initial_gap_us = get_gap_us(read_ports().at("added"));
+  EXPECT_EQ(read_totals(), Totals{});
+  EXPECT_EQ(read_totals(), Totals{});
+  EXPECT_EQ(get_gap_us(read_ports().at("added")), initial_gap_us);
+  run_ip("link add port0 up type veth peer name peer2\nlink set peer2 up\nlink set peer2 down");
+  EXPECT_TRUE(read_totals().has_drop);
+}
+
 // The notifications overflowed the default socket buffer, and the kernel's reserve of per-CPU
 // memory ran out.
 TEST_P(ChangingPorts, HundredsOfPortsAreAddedWithoutAGap) {
   constexpr int kPortCount = 300;
   start_process(make_map({{"in0", ""}, {"port*", ""}}));
   add_ports(kPortCount);
-  for (size_t round = 0; round < kPortCount && !try_shell("tc filter show dev port299 ingress | "
-                                                          "grep -q capture_");
-       ++round) {
-    expect_working_capture();
-  }
+  const std::string command =
+      fmt::format("tc filter show dev port{} egress | (read line)", kPortCount - 1);
+  for (int round = 0; round < kPortCount && !try_shell(command); ++round) expect_working_capture();
   expect_working_capture();
   const std::map<std::string, PortReading> readings = read_ports();
   EXPECT_EQ(readings.size(), kPortCount);
@@ -190,6 +196,29 @@ TEST_P(ChangingPorts, HundredsOfPortsAreAddedWithoutAGap) {
   EXPECT_EQ(read_totals(), Totals{});
   route_to_output("out0");
   expect_working_capture();
+}
+
+TEST_P(ChangingPorts, AVlanOnABusyBondIsAddedAndRenamedWithoutAGap) {
+  if (!try_shell("ip link add bond0 type bond")) GTEST_SKIP() << "the kernel has no bonds";
+  run_ip("link set in0 down\nlink set in0 master bond0\nlink set bond0 up");
+  start_process(make_map({{"bond0*", ""}}));
+  expect_working_capture();
+  run_ip("link add bond0.5 link bond0 type vlan id 5\nlink set bond0.5 alias customer:former");
+  EXPECT_EQ(read_totals(), Totals{});
+  expect_working_capture();
+  run_ip("link set bond0.5 up");
+  send_ip_packet(build_packet(key_, 200), {}, {5});
+  EXPECT_EQ(read_totals(), (Totals{1, 200}));
+  run_ip("link set bond0.5 alias customer:next");
+  EXPECT_EQ(read_totals(), Totals{});
+  expect_working_capture();
+  const Frame tag_and_label = {0, 5, 0x88, 0x47, 0, 1, 1, 64};
+  send_frame(concatenate_frames(
+      {build_ethernet_header(ETH_P_8021Q), tag_and_label, build_packet(key_, 300)}));
+  const std::map<std::string, PortReading> readings = read_ports();
+  EXPECT_EQ(readings.at("former").received.byte_count, 200);
+  EXPECT_EQ(readings.at("next").received.byte_count, 300);
+  for (const auto& [name, reading] : readings) EXPECT_EQ(get_gap_us(reading), 0) << name;
 }
 
 TEST_P(ChangingPorts, OnlyTheLinksAndTheBusiestInterfacesUseTcx) {

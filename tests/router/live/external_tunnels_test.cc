@@ -326,6 +326,7 @@ TEST_P(LiveTunnel, ForgetsARemovedTunnelInterfaceOnceItsPacketsAreRead) {
       program, false);
   run_ip("link del session0\nlink del in1");
   for (const int64_t time_s : {1, 5, 20}) {
+    run_ip(fmt::format("link set out0 alias {}", time_s));  // A notification causes a scan at once.
     monitor.maintain_filters(time_s * kSecondUs);
     EXPECT_EQ(monitor.has_program_tunnel(), time_s < 20) << time_s;
     EXPECT_EQ(monitor.is_tunnel_port(4789), time_s < 20) << time_s;
