@@ -13,15 +13,17 @@ const AXIS_SHARES = [0, 0.25, 0.5, 0.75, 1];
  */
 export function createTimeSeriesChart({rows, summary}) {
   if (rows.length === 0) return [createNote('No traffic was recorded in this period.')];
+  const period = summary.sample ?? summary.coverage;
   const points = rows.map((row) => {
-    const startUs = Math.max(Number(row.start_us), summary.coverage.start_us);
+    const startUs = Math.max(Number(row.start_us), period.start_us);
     const durationUs = Number(row.duration_us);
     const rate = 8e6 * Number(row.bytes) / durationUs;
     return {start_us: startUs, end_us: startUs + durationUs, rates: [rate]};
   });
   const intervalUs = rows.reduce((max, row) => Math.max(max, Number(row.duration_us)), 0);
   const note = createNote(`Each step is the mean of up to ${formatCount(intervalUs / 1e6)} s.`);
-  return [...createRateChart(summary.coverage, ['recorded traffic'], points), note];
+  const name = summary.sample ? 'estimated traffic' : 'recorded traffic';
+  return [...createRateChart(period, [name], points), note];
 }
 
 /**

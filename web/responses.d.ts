@@ -152,9 +152,19 @@ interface RevisionStatus {
   nodes_ahead: {node: string}[];
 }
 
+interface SampleStatement extends EpochRange {
+  packets: 'entering'|'leaving';
+  router_count: number;
+  observed_share: number;
+  unseen_port_count: number;
+  gap_count: number;
+  gaps: {router: string, missing_us: number}[];
+}
+
 interface SearchResult {
   summary: {
     coverage: Period,
+    sample?: SampleStatement,  // If it is present, `coverage` is not.
     row_count?: number,
     matching_floods?: Floods,
     route_tables?: {epochs_without_table: number},

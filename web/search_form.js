@@ -28,6 +28,13 @@ const PRESETS = new Map(Object.entries({
   'Where traffic entered': {summarize: 'ingress'},
   'Total': {summarize: 'total'},
 }));
+// These also select the edge sample. The others apply to any source.
+const SAMPLE_PRESETS = new Map(Object.entries({
+  'Top ingress ports': {group_by: 'ingress_router,ingress_port'},
+  'Top egress ports': {group_by: 'egress_router,egress_port'},
+  'Top pairs of routers': {group_by: 'ingress_router,egress_router'},
+  'Top pairs of ports': {group_by: 'ingress_router,ingress_port,egress_router,egress_port'},
+}));
 
 /** The state of a search without any filter or grouping. */
 export function getEmptySearchState() {
@@ -40,8 +47,13 @@ export function initializeSearchForm() {
   getElement('clear-search').addEventListener('click', () => refineSearch(getEmptySearchState()));
   const select = getControl('search-preset');
   select.append(...[...PRESETS.keys()].map((label) => new Option(label)));
+  const sampleGroup = Object.assign(document.createElement('optgroup'), {label: 'Edge sample'});
+  sampleGroup.append(...[...SAMPLE_PRESETS.keys()].map((label) => new Option(label)));
+  select.append(sampleGroup);
   select.addEventListener('change', () => {
-    const grouping = {...EMPTY_GROUPING, ...PRESETS.get(select.value)};
+    const samplePreset = SAMPLE_PRESETS.get(select.value);
+    if (samplePreset) fillControls({source: 'sample'});
+    const grouping = {...EMPTY_GROUPING, ...(samplePreset ?? PRESETS.get(select.value))};
     fillControls({...grouping, top: '', order_by: '', order: ''});
     if (!grouping.distinct) fillControls({min_distinct: ''});
     refineSearch();
@@ -49,7 +61,7 @@ export function initializeSearchForm() {
 }
 
 export function fillSearchForm() {
-  const preset = [...PRESETS].find(([, values]) => {
+  const preset = [...PRESETS, ...SAMPLE_PRESETS].find(([, values]) => {
     const entries = Object.entries({...EMPTY_GROUPING, ...values});
     return entries.every(([id, value]) => getState(id) === value);
   });
@@ -71,6 +83,7 @@ export function buildSearchRequest() {
   for (const name of ['total', 'ingress']) {
     if (getState('summarize') === name) parameters[name] = 'true';
   }
+  if (getState('source') === 'sample') parameters.sampled = 'true';
   if (!parameters.interval) parameters.top = '';
   if (!getState('prefix_file')) parameters.prefix_list = '';
   const [prefixList, asTable] = FILE_IDS.map(getRequiredFile);

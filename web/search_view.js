@@ -8,6 +8,7 @@ import {Panel} from './panel.js';
 import {getEpochParameters, getPeriodParameters, keepPeriod} from './period.js';
 import {createTimeSeriesChart} from './rate_chart.js';
 import {createResultTable} from './result_table.js';
+import {createSampleNote} from './sample_notes.js';
 import {buildSearchRequest, getEmptySearchState} from './search_form.js';
 import {getStates, SEARCH_EPOCH_IDS} from './state.js';
 
@@ -43,7 +44,7 @@ async function fetchPage(signal) {
   }
   const result = await fetchJson(route, query, {signal, body});
   if (resultPanel.hasSelection(getSelection())) {
-    keepPeriod(SEARCH_EPOCH_IDS, result.summary.coverage);
+    keepPeriod(SEARCH_EPOCH_IDS, result.summary.sample ?? result.summary.coverage);
     resultPanel.amendSelection(getSelection());
   }
   return {request, result};
@@ -51,19 +52,21 @@ async function fetchPage(signal) {
 
 /** @param {{request: SearchRequest, result: SearchResult}} data */
 function createSearchResult({request, result}) {
-  const {coverage, row_count: totalCount} = result.summary;
+  const {coverage, sample, row_count: totalCount} = result.summary;
   const rowCount = totalCount ?? result.rows.length;
-  const summary = createNote(
-      `${formatTimeRange(coverage)}. ${describeCoverage(coverage, rowCount)}` +
-      describeFloods(result.summary.matching_floods));
+  const summary = sample ?
+      createSampleNote(sample) :
+      createNote(
+          `${formatTimeRange(coverage)}. ${describeCoverage(coverage, rowCount)}` +
+          describeFloods(result.summary.matching_floods));
   const routeGapCount = result.summary.route_tables?.epochs_without_table;
   if (routeGapCount) {
     const text = `No route table applies in ${routeGapCount} of these epochs, so their ` +
         'flows have no BGP values and pass no BGP test.';
     summary.append(' ', createElement('b', 'danger', text));
   }
-  if (rowCount === 0 && coverage.reported_epoch_count === 0) return [summary];
-  if (!coverage.is_final) {
+  if (rowCount === 0 && coverage?.reported_epoch_count === 0) return [summary];
+  if (coverage && !coverage.is_final) {
     summary.append(
         ' ', createElement('b', 'danger', 'Provisional: more records may still arrive.'));
   }
@@ -96,9 +99,10 @@ function describeCoverage(period, rowCount) {
  * @param {SearchResult} result
  */
 function fetchAllRows({route, parameters, body}, {summary}) {
-  const query = {...parameters, ...getEpochParameters(summary.coverage)};
+  const query = {...parameters, ...getEpochParameters(summary.sample ?? summary.coverage)};
   if (summary.row_count !== undefined) {
-    const canOrder = summary.coverage.is_final && summary.row_count <= MAX_ORDERED_ROW_COUNT;
+    const canOrder =
+        (summary.coverage?.is_final ?? true) && summary.row_count <= MAX_ORDERED_ROW_COUNT;
     Object.assign(query, canOrder ? {offset: '0'} : {order_by: '', order: ''});
   }
   return fetchCsv(route, query, body);

@@ -3,12 +3,13 @@
 export const STATE_EVENT = 'statechange';
 
 // The search controls. Each id is the name of its state parameter.
-// PARAMETER_IDS are also the names of API parameters.
+// END_IDS and PARAMETER_IDS are also the names of API parameters.
+export const END_IDS = ['ingress_router', 'ingress_port', 'egress_router', 'egress_port'];
 export const PARAMETER_IDS = [
-  'address',   'port',        'protocol', 'filter',    'src_addr',
-  'dst_addr',  'src_port',    'dst_port', 'tcp_flags', 'recording_router',
-  'discarded', 'prefix_list', 'group_by', 'distinct',  'min_distinct',
-  'interval',  'top',         'order_by', 'order',     'bgp'
+  'address',  'port',     'protocol',     'filter',           'src_addr',  'dst_addr',
+  'src_port', 'dst_port', 'tcp_flags',    'recording_router', 'discarded', 'prefix_list',
+  'group_by', 'distinct', 'min_distinct', 'interval',         'top',       'order_by',
+  'order',    'bgp',      ...END_IDS
 ];
 export const TEXT_IDS = [...PARAMETER_IDS, 'source', 'summarize'];
 export const FILE_IDS = ['prefix_file', 'as_table'];

@@ -284,7 +284,8 @@ def test_live_ports_agree_with_pmacctd(tmp_path):
             end: start_pmacctd(cluster, router, f"to-{port}")
             for end, (router, port) in ports.items()
         }
-        first_epoch = cluster.get_current_epoch()
+        first_epoch = cluster.get_current_epoch() + 1  # The routers have missed a part of this one.
+        poll_until(lambda: cluster.get_current_epoch() >= first_epoch)
         for burst in bursts:
             arguments = ["burst", SERVER_ADDRESS, *burst, 64, 2]
             cluster.network.run_command("client", *TRAFFIC_COMMAND, *arguments)

@@ -256,12 +256,36 @@ def test_address_link_and_pasted_time_refine_a_search(cluster, page, open_view, 
 def test_every_preset_applies_the_filter_expression(page, open_view, flows):
     open_view(view="search")
     page.enter_text("#filter", "bytes > 5k")
-    for label in page.evaluate_all("#search-preset option:not([hidden])", "element.text")[1:]:
+    for label in page.evaluate_all("#search-preset > option:not([hidden])", "element.text")[1:]:
         page.select_option("#search-preset", label)
         page.wait_until_loaded()
         assert parse_count(page.read_table(RESULTS)[0]["Flows"]) > 0, label
     [total] = page.read_table(RESULTS)
     assert parse_count(total["Flows"]) == sum(flow["bytes"] > 5000 for flow in flows)
+
+
+def test_edge_sample_shows_estimates_by_port_and_states_its_gap(cluster, page, open_view, period):
+    open_view(view="search")
+    for label in page.evaluate_all("#search-preset optgroup option", "element.text"):
+        page.select_option("#search-preset", label)
+        page.wait_until_loaded()
+        assert parse_count(page.read_table(RESULTS)[0]["Samples"]) > 0, label
+    page.enter_text("#ingress_router", RESTARTED_ROUTER)
+    page.click_element("#search .primary")
+    page.wait_until_loaded()
+    assert {row["Ingress router"] for row in page.read_table(RESULTS)} == {RESTARTED_ROUTER}
+    assert f"No sample: {RESTARTED_ROUTER} for" in page.get_text(RESULTS)
+    keys = "ingress_router,ingress_port,egress_router,egress_port"
+    parameters = {"sampled": "true", "group_by": keys, "ingress_router": RESTARTED_ROUTER}
+    [expected] = cluster.get_json("/v1/flows", format="json", top=1, **parameters, **period)["rows"]
+    row = page.read_table(RESULTS)[0]
+    assert (row["Ingress port"], row["Egress port"]) == ("edge", "edge")
+    assert row["Egress router"] == expected["egress_router"]
+    limits = [parse_count(row[name]) for name in ("Bytes, at least", "Bytes", "Bytes, at most")]
+    assert limits == [expected[name] for name in ("bytes_low", "bytes", "bytes_high")]
+    open_view(view="search", source="sample", interval="4s", egress_port="edge")
+    assert "leaving packets" in page.get_text(RESULTS) and len(page.read_table(RESULTS)) == 2
+    assert "estimated traffic" in page.get_text(RESULTS)
 
 
 def test_address_list_filters_and_is_required_after_a_reload(page, open_view, flows, tmp_path):

@@ -1,11 +1,13 @@
 // Parses, hashes, selects and counts 6 million shuffled Ethernet frames of 745,000 flows on 64
 // contexts. Each context owns 20% of the hash space in 16 ranges, which fills a table of 150,000
 // records. The frames exceed the processor's caches, as those from a network card would.
-// With the argument `entering`, all packets come from outside, so the live view counts them too.
+// With the argument `entering`, all packets come from outside, so the live view and the edge sample
+// get them too. The argument `unsampled` omits the edge sample.
 #include <fmt/core.h>
 #include <unistd.h>
 
 #include <numeric>
+#include <set>
 #include <utility>
 
 #include "bench/router/metering/synthetic_trace.h"
@@ -63,7 +65,9 @@ Workload generate_workload(bool is_entering) {
   workload.packets.reserve(kPacketCount);
   for (const uint32_t flow : generate_packet_flows(kFlowCount, kPacketCount, random)) {
     const size_t ip_length = generate_ip_length(random);
-    const Frame frame = build_captured_frame(keys[flow], ip_length);
+    Frame frame = build_captured_frame(keys[flow], ip_length);
+    // The packets of a flow differ in the IPv4 identification, or in TCP's sequence number.
+    store_big_endian_16(frame, keys[flow].ip_version == 4 ? 18 : 60, random());
     const Packet packet{.time_us = static_cast<int64_t>(workload.packets.size()),
                         .data = workload.frames.data() + workload.frames.size(),
                         .size = static_cast<uint16_t>(frame.size()),
@@ -90,7 +94,7 @@ Counters sum_selected_packets(const Sampler& sampler) {
   return total;
 }
 
-int run_benchmark(bool is_entering) {
+int run_benchmark(bool is_entering, bool has_edge_sample) {
   const Workload workload = generate_workload(is_entering);
   std::mt19937_64 random(1);
   uint64_t entering_count = 0;
@@ -98,7 +102,11 @@ int run_benchmark(bool is_entering) {
     entering_count += build_top_report(counts, {}, random).packet_count();
   };
   TopCounter top_counter(0, 1, handle_window);
-  Sampler sampler({.record_budget = kRecordBudget, .top_counter = &top_counter}, kHashKey);
+  EdgeSampler edge_sampler(Timing(), 1);
+  Sampler sampler({.record_budget = kRecordBudget,
+                   .top_counter = &top_counter,
+                   .edge_sampler = has_edge_sample ? &edge_sampler : nullptr},
+                  kHashKey);
   sampler.set_claims({{workload.version->number, workload.version->ranges}});
   const std::string table_path = fmt::format("/dev/shm/flowstitch-benchmark-{}", getpid());
   std::vector<double> rates;
@@ -113,10 +121,15 @@ int run_benchmark(bool is_entering) {
     top_counter = TopCounter(0, epoch, handle_window);
     sampler.process_packets(workload.packets);
     top_counter.close_windows(kPacketCount);
+    const std::string sample = encode_edge_sample(edge_sampler.take_sample());
     const int64_t cpu_us = read_clock_us(CLOCK_THREAD_CPUTIME_ID) - start_us;
     rates.push_back(kPacketCount / static_cast<double>(cpu_us));
     if (sum_selected_packets(sampler) != workload.expected) {
       fmt::print(stderr, "the records do not sum to the selected packets and bytes\n");
+      return 1;
+    }
+    if ((sample.size() > kMaxEdgeSampleBytes / 4) != (is_entering && has_edge_sample)) {
+      fmt::print(stderr, "the edge sample has {} bytes\n", sample.size());
       return 1;
     }
     if (std::exchange(entering_count, 0) != (is_entering ? kPacketCount : 0)) {
@@ -136,6 +149,7 @@ int run_benchmark(bool is_entering) {
 }  // namespace flowstitch::router
 
 int main(int argument_count, char** arguments) {
-  return flowstitch::router::run_benchmark(argument_count > 1 &&
-                                           std::string_view(arguments[1]) == "entering");
+  const std::set<std::string_view> words(arguments + 1, arguments + argument_count);
+  return flowstitch::router::run_benchmark(words.contains("entering"),
+                                           !words.contains("unsampled"));
 }

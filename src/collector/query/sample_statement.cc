@@ -169,6 +169,8 @@ SampleStatement make_sample_statement(const ClusterScanner& scanner) {
       unseen_port_count += statement.port_names.contains(port) ? 0 : 1;
   }
   statement.json = format_json(nlohmann::ordered_json{
+      {"first_epoch", range.first},
+      {"epoch_count", range.get_epoch_count()},
       {"start_us", deployment.timing.get_start_us(range.first)},
       {"end_us", deployment.timing.get_end_us(range.last)},
       {"packets", source.sample_ends == SampleEnds::kEgress ? "leaving" : "entering"},

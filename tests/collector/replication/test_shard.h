@@ -38,12 +38,16 @@ struct TestProcess final : Transport {
     outbox.emplace_back(destination, std::move(message));
   }
   size_t get_queued_bytes(NodeId) const override { return 0; }
+  std::optional<Release> get_peer_release(NodeId peer) const override {
+    return former_release_peers.contains(peer) ? Release::kVersion6 : kCurrentRelease;
+  }
   // The replica or uploader runs only once the time is admitted.
   std::vector<StateMachine*> list_machines();
 
   std::vector<std::pair<NodeId, Message>> outbox;
   ManualExecutor executor;
   bool is_disk_stalled = false;
+  std::set<NodeId> former_release_peers;
   std::optional<AdmittedClock> clock;
   std::optional<ClockAgreement> agreement;
   std::optional<LocalStore> store;

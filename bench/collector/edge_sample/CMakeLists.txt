@@ -1,0 +1,2 @@
+add_executable(write_samples write_samples.cc)
+target_link_libraries(write_samples PRIVATE flowstitch_collector_replication)

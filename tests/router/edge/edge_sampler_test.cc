@@ -1,0 +1,117 @@
+#include "router/edge/edge_sampler.h"
+
+#include <gtest/gtest.h>
+
+#include <random>
+#include <set>
+
+#include "common/base/error.h"
+#include "tests/support/frame_builder.h"
+
+namespace flowstitch::router {
+namespace {
+
+struct SamplerInput {
+  uint16_t link_type = kLinkTypeRawIp;
+  Frame link_header;
+  bool is_ipv6_only = false;
+  PortIndex port_count = 1;
+  bool is_scrubbed = false;
+};
+
+// The same 30,000 packets of random kinds, which enter and leave at this router.
+EdgeSample sample_random_packets(const SamplerInput& input) {
+  EdgeSampler sampler(Timing(), 1);
+  sampler.start_epoch(0);
+  FlowHasher hasher(HashKey{1});
+  std::mt19937 random(1);
+  for (uint32_t index = 0; index < 30'000; ++index) {
+    FlowKey key{{10}, {20}, static_cast<uint16_t>(index)};
+    key.protocol = std::array<uint8_t, 3>{IPPROTO_TCP, IPPROTO_UDP, IPPROTO_ICMP}[random() % 3];
+    key.ip_version = random() % 2 == 0 || input.is_ipv6_only ? 6 : 4;
+    Frame headers = build_ip_headers(key, 100 + random() % 1400);
+    for (size_t offset = headers.size() - 16; offset < headers.size() - 8; ++offset)
+      headers[offset] = static_cast<uint8_t>(random());
+    if (key.ip_version == 4) {
+      store_big_endian_16(headers, 4, random() % 4 == 0 ? 0 : random());
+      store_big_endian_16(headers, 6, random() % 8 == 0 ? 100 : 0x4000);
+    }
+    Frame frame = concatenate_frames({input.link_header, headers});
+    if (input.link_type == kLinkTypeEthernet)
+      store_big_endian_16(frame, input.link_header.size() - 2,
+                          key.ip_version == 4 ? 0x0800 : 0x86DD);
+    const auto port = static_cast<PortIndex>(index % input.port_count);
+    const Packet packet{.time_us = kSecondUs,
+                        .data = frame.data(),
+                        .size = static_cast<uint16_t>(frame.size()),
+                        .link_type = input.link_type,
+                        .input_port = port,
+                        .output_port = port,
+                        .is_reentering = input.is_scrubbed,
+                        .is_diverted = input.is_scrubbed};
+    ParsedPacket parsed;
+    EXPECT_EQ(parse_packet(packet, parsed), ParseStatus::kParsed);
+    parsed.copy_metadata(packet);
+    const FlowHash hash = hasher.hash_key(parsed.key);
+    sampler.add_packets({&parsed, 1}, &hash, &packet);
+  }
+  return sampler.take_sample();
+}
+
+// Only plain headers take the fast way to a packet's identity.
+TEST(EdgeSamplerTest, TheLinkLayerDoesNotChangeTheSample) {
+  const std::vector<SampledPacket> expected = sample_random_packets({}).directions[0].packets;
+  EXPECT_GT(expected.size(), 2500);
+  const Frame vlan_header = concatenate_frames({build_ethernet_header(0x8100), {0x45, 1, 0, 0}});
+  for (const SamplerInput& input :
+       {SamplerInput{kLinkTypeEthernet, build_ethernet_header(0)},
+        SamplerInput{kLinkTypeEthernet, vlan_header}, SamplerInput{kLinkTypeMpls, {0, 0, 1, 0}}}) {
+    EXPECT_TRUE(sample_random_packets(input).directions[0].packets == expected);
+  }
+}
+
+TEST(EdgeSamplerTest, OmitsThePacketsFromAndToAScrubber) {
+  for (const DirectionSample& direction : sample_random_packets({.is_scrubbed = true}).directions)
+    EXPECT_TRUE(direction.packets.empty());
+}
+
+TEST(EdgeSamplerTest, AnEncodedSampleIsWithinItsLimitAndHasEveryPacketOfItsLevels) {
+  for (const PortIndex port_count : {1, 4000}) {
+    EdgeSample sample = sample_random_packets({.is_ipv6_only = true, .port_count = port_count});
+    while (sample.port_names.size() < port_count)
+      sample.port_names.push_back(std::string(200, 'p') + std::to_string(sample.port_names.size()));
+    const std::string content = encode_edge_sample(sample);
+    EXPECT_LE(content.size(), kMaxEdgeSampleBytes);
+    EXPECT_GT(content.size(), kMaxEdgeSampleBytes - 2000);
+    const EdgeSample decoded = decode_edge_sample(content);
+    for (const SampleDirection direction : kSampleDirections) {
+      const auto list_rows = [&](const EdgeSample& source) {
+        std::multiset<std::tuple<FlowKey, uint32_t, std::string>> rows;
+        for (const SampledPacket& packet : source[direction].packets) {
+          if (packet.level >= decoded[direction].min_level)
+            rows.emplace(packet.key, packet.length, source.port_names[packet.port]);
+        }
+        return rows;
+      };
+      EXPECT_TRUE(list_rows(decoded) == list_rows(sample));
+    }
+  }
+}
+
+TEST(EdgeSamplerTest, RefusesAMalformedSample) {
+  const ObjectId id{.kind = ObjectKind::kEdgeSample};
+  EdgeSample sample;
+  sample.directions[0].packets = {{.length = 1}};
+  const std::string content = encode_edge_sample(sample);
+  check_edge_sample(id, content);
+  EXPECT_THROW(check_edge_sample({.sequence = 2}, content), InputError);
+  EXPECT_THROW(check_edge_sample(id, content.substr(0, 10)), InputError);
+  EXPECT_THROW(check_edge_sample(id, content + "\x08\x02"), InputError);  // Format version 2.
+  sample.directions[0].packets[0].length = 0;
+  EXPECT_THROW(check_edge_sample(id, encode_edge_sample(sample)), InputError);
+  sample.directions[0].packets.assign(6000, {.length = 1});
+  EXPECT_THROW(check_edge_sample(id, encode_edge_sample(sample, SIZE_MAX)), InputError);
+}
+
+}  // namespace
+}  // namespace flowstitch::router
