@@ -74,7 +74,8 @@ class Tally:
         text += f"total {self.estimated_bytes / self.true_bytes - 1:+.3%}"
         if errors:
             within_count = sum(error <= 0.1 for error in errors)
-            text += f"; {within_count} of {len(errors)} large groups within 10%, worst {max(errors):.1%}"
+            text += f"; {within_count} of {len(errors)} large groups within 10%"
+            text += f", worst {max(errors):.1%}"
         return text
 
 

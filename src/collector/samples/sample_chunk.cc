@@ -50,6 +50,8 @@ void SampleChunk::read_values(Field field, RowSelection rows, ValueBlock& values
       return read_member(&WeightedPacket::egress_port);
     case Field::kPacketLength:
       return read_member(&WeightedPacket::length);
+    case Field::kSampleCopies:
+      return read_member(&WeightedPacket::copy_count);
     case Field::kSampleThreshold:
       return read_member(&WeightedPacket::threshold);
     default:

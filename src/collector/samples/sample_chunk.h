@@ -18,7 +18,7 @@ class SampleChunk final : public RowChunk {
   }
   const AddressDictionary* find_dictionary(Endpoint /*endpoint*/) const override { return nullptr; }
   void select_rows(uint32_t begin, uint32_t end, std::vector<uint32_t>& rows) override;
-  // Also reads the fields of the two ends, kPacketLength and kSampleThreshold, but none of a flow.
+  // Also reads the fields of the two ends, kPacketLength and those of a weight, but none of a flow.
   void read_values(Field field, RowSelection rows, ValueBlock& values) override;
   void read_addresses(Endpoint endpoint, RowSelection rows, NumericAddress* output) override;
   // A sample answers only with groups.

@@ -14,8 +14,15 @@ constexpr size_t kMaxJoinedEpochCount = 12;
 // `random` is uniform. The packets are rounded up with the probability of their fraction.
 void set_weight(SampleLevel min_level, uint64_t random, WeightedPacket& row) {
   row.threshold = convert_to_threshold(min_level);
-  row.bytes = std::max<uint64_t>(row.length, row.threshold);
+  row.bytes = row.copy_count * std::max<uint64_t>(row.length, row.threshold);
   row.packets = (row.bytes + ((random >> 32) * row.length >> 32)) / row.length;
+}
+
+// Only keyed packets are sampled alike at both ends. In a join, such a packet therefore stands for
+// the last kMaxRepeatCount identical ones, and the random draws only for those before them.
+uint8_t count_joined_copies(const SampledPacket& packet) {
+  if (packet.role == SampleRole::kRepeated) return packet.repeat_count == kMaxRepeatCount ? 1 : 0;
+  return std::min<uint8_t>(packet.repeat_count + 1, kMaxRepeatCount);
 }
 
 class SampleScanner {
@@ -102,7 +109,8 @@ class SampleScanner {
     for (uint64_t index = 0; const SampledPacket& packet : sample[direction].packets) {
       const uint64_t random = mix_hash(mix_hash(seed, index++), seed);
       const Egress egress = egresses != nullptr ? egresses->find_egress(packet) : Egress();
-      if (!packet.is_counted() || packet.level < egress.min_level) continue;
+      const uint8_t copy_count = egresses != nullptr ? count_joined_copies(packet) : 1;
+      if (!packet.is_counted() || copy_count == 0 || packet.level < egress.min_level) continue;
       WeightedPacket& row = rows.emplace_back(
           WeightedPacket{.key = packet.key,
                          .ingress_port = is_entering ? port_ids[packet.port] : 0,
@@ -110,7 +118,8 @@ class SampleScanner {
                          .length = packet.length,
                          .ingress_router = is_entering ? id.source : kNoRouter,
                          .egress_router = is_entering ? egress.router : id.source,
-                         .tcp_flags = packet.tcp_flags});
+                         .tcp_flags = packet.tcp_flags,
+                         .copy_count = copy_count});
       set_weight(std::max(sample[direction].min_level, egress.min_level), random, row);
     }
   }

@@ -22,7 +22,7 @@ struct WeightedPacket {
   FlowKey key;
   // The packet was sampled with the probability min(1, length / threshold).
   uint64_t threshold = 0;
-  uint64_t packets = 0;  // The inverse of that, rounded at random.
+  uint64_t packets = 0;  // copy_count divided by that, rounded at random.
   uint64_t bytes = 0;
   uint64_t ingress_port = 0;  // Both are results of hash_port_name.
   uint64_t egress_port = 0;
@@ -30,6 +30,7 @@ struct WeightedPacket {
   RouterId ingress_router = kNoRouter;
   RouterId egress_router = kNoRouter;  // Stays so if no scanned router has seen the packet leave.
   uint8_t tcp_flags = 0;
+  uint8_t copy_count = 1;  // Identical packets that were sampled together.
 };
 
 struct SampleRows {

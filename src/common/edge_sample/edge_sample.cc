@@ -28,7 +28,8 @@ struct [[gnu::packed]] StoredRow {
   SampleLevel level;
   uint8_t protocol;
   uint8_t tcp_flags;
-  SampleRole role;
+  SampleRole role : 2;
+  uint8_t repeat_count : 6;
 };
 using Ipv4Row = StoredRow<4>;
 using Ipv6Row = StoredRow<16>;
@@ -43,7 +44,8 @@ void append_row(const SampledPacket& packet, std::string& rows) {
           .level = packet.level,
           .protocol = key.protocol,
           .tcp_flags = packet.tcp_flags,
-          .role = packet.role};
+          .role = packet.role,
+          .repeat_count = packet.repeat_count};
   memcpy(row.src_addr, key.src_addr.data(), sizeof(row.src_addr));
   memcpy(row.dst_addr, key.dst_addr.data(), sizeof(row.dst_addr));
   rows.append(reinterpret_cast<const char*>(&row), sizeof(row));
@@ -59,9 +61,9 @@ void read_rows(std::string_view rows, uint8_t ip_version, size_t port_count,
   for (; !rows.empty(); rows.remove_prefix(sizeof(Row))) {
     Row row;
     memcpy(&row, rows.data(), sizeof(row));
-    if (row.port >= port_count || row.role > SampleRole::kNextEpoch || row.length == 0) {
-      throw InputError("an edge sample has a row with port {} of {}, role {} and length {}",
-                       +row.port, port_count, static_cast<int>(row.role), +row.length);
+    if (row.port >= port_count || row.length == 0) {
+      throw InputError("an edge sample has a row with port {} of {} and length {}", +row.port,
+                       port_count, +row.length);
     }
     SampledPacket& packet = packets.emplace_back();
     memcpy(packet.key.src_addr.data(), row.src_addr, sizeof(row.src_addr));
@@ -75,6 +77,7 @@ void read_rows(std::string_view rows, uint8_t ip_version, size_t port_count,
     packet.level = row.level;
     packet.tcp_flags = row.tcp_flags;
     packet.role = row.role;
+    packet.repeat_count = row.repeat_count;
   }
 }
 

@@ -51,6 +51,8 @@ enum class SampleRole : uint8_t {
   kNextEpoch = 3,
 };
 
+inline constexpr uint8_t kMaxRepeatCount = 63;
+
 struct SampledPacket {
   FlowKey key;
   uint32_t length = 0;
@@ -58,6 +60,8 @@ struct SampledPacket {
   SampleLevel level = 0;
   uint8_t tcp_flags = 0;
   SampleRole role = SampleRole::kKeyed;
+  // The other packets with equal headers, or for kRepeated the later ones. At most kMaxRepeatCount.
+  uint8_t repeat_count = 0;
 
   bool is_counted() const { return role <= SampleRole::kRepeated; }
   bool operator==(const SampledPacket&) const = default;

@@ -12,9 +12,12 @@ struct EstimateSpread {
   double byte_variance = 0;
   double max_threshold = 0;  // The most bytes for which a packet that was not sampled could stand.
 
-  // Adds a sampled packet of `length` that stands for `packets` and `bytes`.
-  void add_packet(double length, double packets, double bytes, double threshold) {
-    add_spread({packets * (packets - 1), bytes * (bytes - length), threshold});
+  // Adds `copy_count` packets of `length` that were sampled together, and stand for `packets` and
+  // `bytes`.
+  void add_packet(double length, double packets, double bytes, double threshold,
+                  double copy_count) {
+    add_spread({packets * (packets - copy_count), bytes * (bytes - copy_count * length),
+                threshold > 1 ? copy_count * threshold : 0});
   }
   void add_spread(const EstimateSpread& other) {
     packet_variance += other.packet_variance;

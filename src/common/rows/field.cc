@@ -91,6 +91,7 @@ constexpr std::array<FieldDefinition, kFieldCount> kFields = {{
     {kEgressPort, "egress_port", FieldType::kPort, kEndKey, 0, ACCESS(derived.ends.egress_port)},
     {kPacketLength, "length", FieldType::kNumber, 0, 0, kNoAccess},
     {kSampleThreshold, "threshold", FieldType::kNumber, 0, 0, kNoAccess},
+    {kSampleCopies, "copies", FieldType::kNumber, 0, 0, kNoAccess},
     {kSamples, "samples", FieldType::kNumber, 0, 10, ACCESS(derived.flow_count)},
     {kPacketsLow, "packets_low", FieldType::kNumber, 0, 10,
      kLimitAccess<compute_packet_interval, &Counters::packets, &EstimateInterval::low>},

@@ -51,6 +51,7 @@ enum class Field {
   kEgressPort,
   kPacketLength,
   kSampleThreshold,
+  kSampleCopies,
   // Its groups only.
   kSamples,
   kPacketsLow,

@@ -12,6 +12,10 @@ SampleLevel compute_level(uint32_t length, uint64_t draw) {
   return convert_to_level(length * 0x1p53 / static_cast<double>((draw >> 11) + 1));
 }
 
+void add_repeats(uint8_t count, SampledPacket& packet) {
+  packet.repeat_count = std::min<uint8_t>(packet.repeat_count + count, kMaxRepeatCount);
+}
+
 }  // namespace
 
 PacketReservoir::PacketReservoir(uint64_t seed)
@@ -32,10 +36,8 @@ void PacketReservoir::add_packets(std::span<const Candidate> candidates,
     draw = draw * kMultiplier + kIncrement;
     const uint64_t max_draw = candidate.length * draw_scale_;
     const size_t bit = get_watch_bit(candidate.hash);
-    if ((watch_bits[bit / 64] >> bit % 64 & 1) != 0) [[unlikely]] {
-      if (const uint16_t slot = find_slot(candidate.hash, /*is_random=*/true))
-        entries_[slot - 1].is_watched = false;
-    }
+    if ((watch_bits[bit / 64] >> bit % 64 & 1) != 0) [[unlikely]]
+      count_repeats(candidate.hash, 1);
     if (std::min(candidate.hash, draw) >> 32 > max_draw) [[likely]]
       continue;
     add_keyed_packet(candidate, packets[candidate.index], SampleRole::kKeyed);
@@ -49,6 +51,7 @@ void PacketReservoir::add_keyed_packet(const Candidate& candidate, const ParsedP
   if (candidate.hash >> 32 > candidate.length * draw_scale_) return;
   if (const uint16_t slot = find_slot(candidate.hash, /*is_random=*/false)) {
     entries_[slot - 1].packet.port = candidate.port;
+    add_repeats(1, entries_[slot - 1].packet);
   } else {
     add_entry(candidate, packet, compute_level(candidate.length, candidate.hash), role);
   }
@@ -74,19 +77,22 @@ void PacketReservoir::add_entry(const Candidate& candidate, const ParsedPacket& 
                                 SampleLevel level, SampleRole role) {
   if (level < min_level_ || candidate.length == 0) return;
   entries_.push_back({{packet.key, candidate.length, candidate.port, level, packet.tcp_flags, role},
-                      role == SampleRole::kRepeated,
                       candidate.hash});
   index_entry(entries_.size() - 1);
   if (entries_.size() == kMaxEntryCount) raise_min_level();
 }
 
-// A random draw takes the slot of the one that its packet has repeated.
+void PacketReservoir::count_repeats(uint64_t hash, uint8_t count) {
+  if (const uint16_t slot = find_slot(hash, /*is_random=*/true))
+    add_repeats(count, entries_[slot - 1].packet);
+}
+
 void PacketReservoir::index_entry(size_t index) {
   const Entry& entry = entries_[index];
-  if (entry.packet.role == SampleRole::kRepeated && !entry.is_watched) return;
-  find_slot(entry.hash, entry.is_watched) = static_cast<uint16_t>(index + 1);
+  const bool is_random = entry.packet.role == SampleRole::kRepeated;
+  find_slot(entry.hash, is_random) = static_cast<uint16_t>(index + 1);
   const size_t bit = get_watch_bit(entry.hash);
-  if (entry.is_watched) watch_bits_[bit / 64] |= uint64_t{1} << bit % 64;
+  if (is_random) watch_bits_[bit / 64] |= uint64_t{1} << bit % 64;
 }
 
 void PacketReservoir::raise_min_level() {
@@ -100,18 +106,35 @@ void PacketReservoir::set_min_level(SampleLevel level) {
   min_level_ = level;
   const uint64_t threshold = convert_to_threshold(level);
   draw_scale_ = (kDrawRange + threshold - 1) / threshold;
-  std::erase_if(entries_, [&](const Entry& entry) { return entry.packet.level < level; });
   std::ranges::fill(slots_, 0);
   std::ranges::fill(watch_bits_, 0);
-  for (size_t index = 0; index < entries_.size(); ++index) index_entry(index);
+  size_t kept_count = 0;
+  for (const Entry& entry : entries_) {
+    if (entry.packet.level >= level) {
+      entries_[kept_count] = entry;
+      index_entry(kept_count++);
+    } else if (entry.packet.role == SampleRole::kRepeated && entry.packet.repeat_count > 0) {
+      count_repeats(entry.hash, entry.packet.repeat_count);
+    }
+  }
+  entries_.resize(kept_count);
 }
 
+// From the last entry to the first, each random one adds the repeats of its successor.
 DirectionSample PacketReservoir::take_sample() {
-  DirectionSample sample{min_level_};
-  sample.packets.reserve(std::ranges::count(entries_, false, &Entry::is_watched));
-  for (const Entry& entry : entries_) {
-    if (!entry.is_watched) sample.packets.push_back(entry.packet);
+  std::ranges::fill(slots_, 0);
+  for (size_t index = entries_.size(); index-- > 0;) {
+    auto& [packet, hash] = entries_[index];
+    if (packet.role != SampleRole::kRepeated) continue;
+    uint16_t& slot = find_slot(hash, /*is_random=*/true);
+    if (slot != 0) add_repeats(entries_[slot - 1].packet.repeat_count, packet);
+    slot = static_cast<uint16_t>(index + 1);
   }
+  std::erase_if(entries_, [](const Entry& entry) {
+    return entry.packet.role == SampleRole::kRepeated && entry.packet.repeat_count == 0;
+  });
+  DirectionSample sample{min_level_, std::vector<SampledPacket>(entries_.size())};
+  std::ranges::transform(entries_, sample.packets.begin(), &Entry::packet);
   clear();
   return sample;
 }

@@ -41,16 +41,18 @@ class PacketReservoir {
   static constexpr int kWatchBitCount = 18;
 
   struct Entry {
+    // The repeat_count of a random draw ends with the packet of the next one that has its hash.
     SampledPacket packet;
-    bool is_watched = false;  // A random draw that no later packet has repeated.
     uint64_t hash = 0;
   };
 
   void add_random_draw(const Candidate& candidate, const ParsedPacket& packet, uint64_t draw);
-  // The slot of the keyed or the watched entry with `hash`. It is 0 if there is none.
+  // The slot of the keyed or the latest random entry with `hash`. It is 0 if there is none.
   uint16_t& find_slot(uint64_t hash, bool is_random);
   void add_entry(const Candidate& candidate, const ParsedPacket& packet, SampleLevel level,
                  SampleRole role);
+  // Adds `count` to the repeats of the latest random entry with `hash`, if there is one.
+  void count_repeats(uint64_t hash, uint8_t count);
   void index_entry(size_t index);
   void raise_min_level();
   void set_min_level(SampleLevel level);
@@ -58,7 +60,7 @@ class PacketReservoir {
 
   std::vector<Entry> entries_;
   std::vector<uint16_t> slots_;       // Linear probing. A slot is 0, or 1 + the index of an entry.
-  std::vector<uint64_t> watch_bits_;  // A filter of the hashes of the watched entries.
+  std::vector<uint64_t> watch_bits_;  // A filter of the hashes of the random entries.
   std::vector<SampleLevel> levels_;   // Scratch space.
   uint64_t random_state_;
   SampleLevel min_level_ = 0;

@@ -1,3 +1,4 @@
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <random>
@@ -92,6 +93,32 @@ TEST(SampleEstimateTest, FloodsOfIdenticalPacketsHaveTheirTrueSize) {
     return row.egress_router == 1 ? row.key.dst_port : 0;
   };
   expect_bytes_near(network.sum_rows(SampleEnds::kBoth, get_port_if_left).at(1), 2e7, 0.12);
+}
+
+// Returns the bytes that the join attributes to the egress, as a share of the true ones.
+double join_repeating_flows(uint16_t flow_count, uint32_t packets_per_flow) {
+  SampledNetwork network(2, 1);
+  for (uint32_t index = 0; index < flow_count * packets_per_flow; ++index)
+    network.send_packet({.src_port = static_cast<uint16_t>(index % flow_count)});
+  network.finish_epoch();
+  const double byte_count = 100.0 * flow_count * packets_per_flow;
+  const auto get_zero = [](const WeightedPacket& /*row*/) { return 0; };
+  expect_bytes_near(network.sum_rows(SampleEnds::kBoth, get_zero).at(0), byte_count, 0.3);
+  const SampledSum joined = network.sum_rows(SampleEnds::kBoth, get_egress_router).at(1);
+  return static_cast<double>(joined.bytes) / byte_count;
+}
+
+TEST(SampleEstimateTest, JoinsFlowsThatRepeatTheirPackets) {
+  EXPECT_EQ(join_repeating_flows(10, 100), 1);
+  EXPECT_NEAR(join_repeating_flows(40'000, 2), 1, 0.1);
+  EXPECT_NEAR(join_repeating_flows(20'000, 10), 1, 0.2);
+  EXPECT_NEAR(join_repeating_flows(200, 2000), 1, 0.2);
+}
+
+// Bug 1300.
+TEST(SampleEstimateTest, JoinsThousandsOfFlowsWithHundredsOfIdenticalPackets) {
+  const double joined_share = join_repeating_flows(10'000, 400);
+  EXPECT_NONFATAL_FAILURE(EXPECT_GT(joined_share, 0.7), "joined_share");
 }
 
 // A packet that recurs in each epoch, with the same headers, must get a new draw in each.

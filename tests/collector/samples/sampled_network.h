@@ -32,7 +32,7 @@ struct SampledSum {
     packets += row.packets;
     bytes += row.bytes;
     spread.add_packet(row.length, static_cast<double>(row.packets), static_cast<double>(row.bytes),
-                      static_cast<double>(row.threshold));
+                      static_cast<double>(row.threshold), row.copy_count);
   }
 };
 

@@ -130,9 +130,9 @@ void GroupLayout::make_entries(FieldReader& reader, RowSelection rows,
 
 void GroupLayout::write_spreads(FieldReader& reader, RowSelection rows,
                                 std::span<uint64_t> entries) const {
-  std::array<ValueBlock, 4> columns;
+  std::array<ValueBlock, 5> columns;
   for (size_t column = 0; const Field field : {Field::kPacketLength, Field::kPackets, Field::kBytes,
-                                               Field::kSampleThreshold}) {
+                                               Field::kSampleThreshold, Field::kSampleCopies}) {
     reader.read_values(field, rows, columns[column++]);
   }
   size_t index = 0;
@@ -142,7 +142,7 @@ void GroupLayout::write_spreads(FieldReader& reader, RowSelection rows,
   for (; !entries.empty(); entries = entries.subspan(entry_size_)) {
     EstimateSpread spread;
     for (const size_t end = index + entries[kFlowCountWord]; index < end; ++index)
-      spread.add_packet(get_value(0), get_value(1), get_value(2), get_value(3));
+      spread.add_packet(get_value(0), get_value(1), get_value(2), get_value(3), get_value(4));
     store_spread(spread, &entries[key_end_]);
   }
 }
