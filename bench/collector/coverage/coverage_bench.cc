@@ -48,6 +48,7 @@ EpochSnapshot load_epoch(const std::string& directory) {
 struct BenchmarkEpoch {
   explicit BenchmarkEpoch(const std::string& directory)
       : snapshot(load_epoch(directory)), inputs({.clock_error_us = 0}, snapshot.epoch, {}) {
+    std::vector<StoredObject> batches;
     for (auto& [id, content] : snapshot.objects) {
       if (id.kind != ObjectKind::kManifest) continue;
       const pb::Manifest& manifest =
@@ -60,7 +61,16 @@ struct BenchmarkEpoch {
       is_edge[id.source] = std::ranges::any_of(manifest.observed_hops(), [](uint32_t hops) {
         return unpack_hops(0, hops).previous == kNoRouter;
       });
+      for (const pb::BatchReference& batch : manifest.batches()) {
+        batches.push_back(
+            {{id.epoch, ObjectKind::kBatch, id.source, id.incarnation, batch.sequence()}});
+      }
     }
+    // A report reads only the ids of the batches, so the directory need not have them.
+    std::erase_if(snapshot.objects,
+                  [](const auto& object) { return object.id.kind == ObjectKind::kBatch; });
+    snapshot.objects.insert(snapshot.objects.end(), batches.begin(), batches.end());
+    std::ranges::sort(snapshot.objects, {}, &StoredObject::id);
   }
 
   EpochSnapshot snapshot;
