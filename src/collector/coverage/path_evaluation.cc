@@ -53,7 +53,11 @@ bool have_common_slice(const SliceMask& left, const SliceMask& right) {
 }  // namespace
 
 SuffixStack::SuffixStack(const ContextIndex& index)
-    : index_(index), suffixes_(1), mass_changes_(index.get_time_count() + 1) {}
+    : index_(index),
+      suffixes_(1),
+      mass_changes_(index.get_time_count() + 1),
+      changed_time_bits_(mass_changes_.size() / kWordBits + 1),
+      changed_times_(mass_changes_.size() + 1) {}
 
 PathCoverage SuffixStack::evaluate_hops(std::span<const TimeInterval> intervals) {
   if (!std::ranges::equal(intervals, routed_intervals_)) {
@@ -202,17 +206,21 @@ inline void SuffixStack::add_term(const MassTerm& term) {
 }
 
 PathCoverage SuffixStack::find_worst_time() {
-  // Sorting the times of the terms is faster than visiting this many times for each.
-  constexpr size_t kMaxTimesPerTerm = 32;
+  // Marking the times of the terms is faster than visiting this many times for each.
+  constexpr size_t kMaxTimesPerTerm = 4;
   if (index_.get_time_count() <= kMaxTimesPerTerm * (term_count_ + 2) && term_count_ > 0) {
     return find_worst_time_among(std::views::iota(uint32_t{0}));
   }
-  changed_times_.assign(1, UINT32_MAX);
   for (const MassTerm& term : std::span(terms_).first(term_count_)) {
-    changed_times_.insert(changed_times_.end(), {term.times.begin, term.times.end});
+    for (const uint32_t time : {term.times.begin, term.times.end})
+      changed_time_bits_[time / kWordBits] |= uint64_t{1} << time % kWordBits;
   }
-  std::ranges::sort(changed_times_);
-  changed_times_.erase(std::ranges::unique(changed_times_).begin(), changed_times_.end());
+  auto next = changed_times_.begin();
+  for (size_t word = 0; word < changed_time_bits_.size(); ++word) {
+    for (uint64_t bits = std::exchange(changed_time_bits_[word], 0); bits != 0; bits &= bits - 1)
+      *next++ = word * kWordBits + std::countr_zero(bits);
+  }
+  *next = UINT32_MAX;
   return find_worst_time_among(changed_times_);
 }
 

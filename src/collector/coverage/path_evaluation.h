@@ -76,10 +76,11 @@ class SuffixStack {
 
   // The sum of terms_, as the difference from the preceding critical time.
   std::vector<Mass> mass_changes_;
+  std::vector<uint64_t> changed_time_bits_;  // Zero between two paths.
+  std::vector<uint32_t> changed_times_;
 
   std::vector<TimeInterval> routed_intervals_;
   std::vector<TimeRange> routed_times_;
-  std::vector<uint32_t> changed_times_;
   std::vector<SharedHashes> shared_hashes_;
   std::vector<Overlap> overlaps_;
 };
