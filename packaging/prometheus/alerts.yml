@@ -148,6 +148,14 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is over 3 hours behind with compaction"
           runbook: docs/monitoring.md#compactionbacklog
+      - alert: FlowstitchTotalsBacklog
+        expr: flowstitch_totals_unsaved_epochs > 360 and deriv(flowstitch_totals_unsaved_epochs[30m]) >= 0
+        for: 30m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} retains {{ $value }} epochs without long-term totals"
+          runbook: docs/monitoring.md#totalsbacklog
       # increase() would miss what a replica finds at its start, before the first scrape.
       - alert: FlowstitchReplicaCorruption
         expr: flowstitch_replica_corruptions_total > 0 or flowstitch_replica_run_damages_total > 0

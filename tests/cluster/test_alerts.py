@@ -82,6 +82,8 @@ CASES = {
     "run_damage": ([("replica_run_damages_total", "0x30 1x34")], ["ReplicaCorruption"]),
     "long_backlog": ([("compaction_backlog_seconds", "0x30 14400x34")], ["CompactionBacklog"]),
     "short_backlog": ([("compaction_backlog_seconds", "3600x65")], []),
+    "totals_backlog": ([("totals_unsaved_epochs", "400+1x65")], ["TotalsBacklog"]),
+    "totals_catching_up": ([("totals_unsaved_epochs", "9000-50x65")], []),
     "corruption_at_start": ([("replica_corruptions_total", "_x60 1x5")], ["ReplicaCorruption"]),
 }
 

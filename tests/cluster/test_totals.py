@@ -8,12 +8,15 @@ import shutil
 import subprocess
 from collections import Counter
 from contextlib import ExitStack
+from operator import itemgetter
 
 import pytest
 from browser import start_browser
-from cluster_support import PROGRAM, wait_until
+from cluster_support import PROGRAM, start_cluster, wait_until
 from collector_processes import CollectorProcesses
+from collectors import run_process
 from stored_release import RELEASE_DIRECTORIES, restore_collectors
+from test_shard_addition import add_shard, write_scenario
 
 GENERATED_DAY_COUNT = 366
 OUTAGE_EPOCH_COUNT = 60
@@ -64,6 +67,26 @@ def test_totals_of_a_stored_release_outlive_its_flows_and_a_wipe(release_directo
         assert sum(row["bytes"] for row in rows) == expected.total()
 
 
+def test_totals_add_up_the_shards_from_their_first_epochs(tmp_path):
+    scenario_path = write_scenario(tmp_path)
+    with start_cluster(
+        scenario_path, tmp_path / "run", "--demands"
+    ) as cluster, ExitStack() as stack:
+        add_shard(cluster)
+        for index in range(3, 6):
+            options = ["--config", cluster.config_path, "--data-directory", tmp_path / str(index)]
+            command = [PROGRAM, "collector", f"--index={index}", *options]
+            stack.enter_context(run_process(command, tmp_path / f"{index}.log"))
+        period = {
+            "epoch": cluster.first_epoch,
+            "epoch_count": len(cluster.wait_for_summary()["epochs"]),
+        }
+        groups = cluster.get_json("/v1/flows", group_by="protocol", format="json", **period)["rows"]
+        rows = cluster.get_json("/v1/totals", kind="protocols", **period)
+        get_counts = itemgetter("protocol", "flows", "bytes")
+        assert sorted(map(get_counts, rows)) == sorted(map(get_counts, groups))
+
+
 @pytest.fixture(scope="module")
 def collectors(tmp_path_factory):
     processes = CollectorProcesses(tmp_path_factory.mktemp("year"), router_count=4)
@@ -86,7 +109,7 @@ def test_a_years_percentile_and_peak_are_those_of_its_five_minute_rows(collector
     [year] = read_totals(collectors, 1, *options, "--interval=all")
     steps = read_totals(collectors, 2, *options, "--interval=5m")
     rates = sorted(row["mean_bps"] for row in steps if row["mean_bps"] is not None)
-    assert len(rates) == GENERATED_DAY_COUNT * 288 - OUTAGE_EPOCH_COUNT // 5
+    assert 0 <= len(rates) - (GENERATED_DAY_COUNT * 288 - OUTAGE_EPOCH_COUNT // 5) < 288
     assert year["bytes"] == sum(row["bytes"] for row in steps)
     assert (year["p95_bps"], year["peak_bps"]) == (rates[-1 - len(rates) // 20], rates[-1])
     assert year["epoch_count"] - year["incomplete_epoch_count"] == 5 * len(rates)

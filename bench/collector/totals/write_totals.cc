@@ -1,4 +1,5 @@
-// Writes generated long-term totals of ended days directly into a collector's data directory:
+// Writes generated long-term totals of today and of DAY_COUNT earlier days directly into a
+// collector's data directory:
 //   write_totals DATA_DIRECTORY DAY_COUNT ROUTER_COUNT SEED
 // Rates are skewed, have a daily cycle, growth and 5% of noise, and the small ports, prefixes and
 // pairs change places. The sixth hour of the tenth newest day is an outage. Prints the mean bytes
@@ -105,7 +106,7 @@ class DayWriter {
  public:
   explicit DayWriter(std::string directory) : directory_(std::move(directory)) {}
 
-  void write_partition(Resolution resolution, std::span<const pb::Totals> parts) {
+  EpochDigest write_objects(Resolution resolution, std::span<const pb::Totals> parts) {
     const Epoch partition = get_totals_partition(resolution, parts[0].start_us() / kDayUs);
     std::vector<ObjectRecord> records;
     for (const pb::Totals& part : parts) {
@@ -113,13 +114,17 @@ class DayWriter {
           make_billing_object(partition, ObjectKind::kLongTermTotals, 0, part.SerializeAsString());
       records.push_back(
           {{id, compute_checksum(content.view()), static_cast<uint32_t>(content.size())}, content});
-      object_bytes[resolution] += content.size();
     }
-    std::unique_lock lock(mutex_);
+    const std::scoped_lock lock(mutex_);
     store_.write_objects(std::move(records));
     store_.write_index_files();
-    const uint64_t digest = store_.sum_digests(partition, partition);
-    lock.unlock();
+    return {partition, store_.sum_digests(partition, partition)};
+  }
+
+  // With its day file.
+  void write_partition(Resolution resolution, std::span<const pb::Totals> parts) {
+    const auto [partition, digest] = write_objects(resolution, parts);
+    for (const pb::Totals& part : parts) object_bytes[resolution] += part.ByteSizeLong();
     const std::string cache =
         fmt::format("{}/{}/cache", directory_, get_epoch_directory(partition));
     std::filesystem::create_directory(cache);

@@ -23,8 +23,8 @@ inline uint64_t make_prefix_code(const NumericAddress& address) {
 inline NumericAddress get_prefix_address(uint64_t code) { return {code >> 48, code << 16}; }
 
 struct PrefixTotals {
-  uint64_t code : 63 = 0;
-  uint64_t is_exact : 1 = 0;  // Otherwise `totals` is a lower bound.
+  uint64_t code = 0;
+  bool is_exact = false;  // Otherwise `totals` is a lower bound.
   GroupTotals totals{};
 };
 
@@ -45,17 +45,22 @@ class PrefixCounter {
 
  private:
   static constexpr size_t kSetSize = 4;
-  static constexpr unsigned kSetIndexBits = 12;
+  static constexpr size_t kPrefetchDistance = 8;
+  static constexpr unsigned kSetIndexBits = 11;
 
-  struct Entry : PrefixTotals {
-    uint64_t weight = 0;  // Its bytes, and the weight of the entry that it replaced.
+  // One cache line. An unused way has code 0.
+  struct alignas(64) Set {
+    std::array<uint64_t, kSetSize> codes{};
+    std::array<uint64_t, kSetSize> weights{};  // Its bytes, and the weight of what it replaced.
   };
 
-  static size_t get_set_index(uint64_t code);
+  struct alignas(32) Entry {
+    GroupTotals totals{};
+    uint64_t replaced_code = 0;  // If it is 0, `totals` are exact.
+  };
 
-  std::vector<std::array<Entry, kSetSize>> sets_{size_t{1} << kSetIndexBits};
-  // By set: it has replaced an entry.
-  std::vector<uint8_t> has_overflowed_ = std::vector<uint8_t>(sets_.size());
+  std::vector<Set> sets_{size_t{1} << kSetIndexBits};
+  std::vector<Entry> entries_{sets_.size() * kSetSize};  // By set and way.
 };
 
 }  // namespace flowstitch::collector

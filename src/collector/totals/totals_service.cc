@@ -20,13 +20,11 @@ TotalsService::TotalsService(const ApiContext& context, MergeService& merge_serv
       store_(context.store),
       saver_(context, summer_, store_, hold, std::move(are_peers_upgraded)),
       reader_(context, summer_, store_,
-              {get_usable_core_count(kMaxTotalsThreadCount), kTotalsNiceIncrement}),
-      load_metrics_(context, summer_) {}
+              {get_usable_core_count(kMaxTotalsThreadCount), kTotalsNiceIncrement}) {}
 
 void TotalsService::collect_metrics(Metrics& metrics) const {
   metrics.push_back({"totals_unsaved_epochs", "Retained epochs without current long-term totals",
                      static_cast<double>(saver_.get_unsaved_epoch_count())});
-  load_metrics_.collect_metrics(metrics);
 }
 
 }  // namespace flowstitch::collector

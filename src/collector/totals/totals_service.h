@@ -2,8 +2,8 @@
 #pragma once
 
 #include "collector/coverage/period_service.h"
-#include "collector/totals/load_metrics.h"
 #include "collector/totals/totals_routes.h"
+#include "common/base/metrics.h"
 
 namespace flowstitch::collector {
 
@@ -13,7 +13,7 @@ class TotalsService {
   TotalsService(const ApiContext& context, MergeService& merge_service, PeriodService& periods,
                 ExpiryHold& hold, std::function<bool()> are_peers_upgraded);
 
-  std::vector<Step> make_steps() { return {saver_.make_step(), load_metrics_.make_step()}; }
+  std::vector<Step> make_steps() { return {saver_.make_step()}; }
   ApiRoutes make_routes() const { return make_totals_routes(context_, reader_); }
   void collect_metrics(Metrics& metrics) const;
 
@@ -23,7 +23,6 @@ class TotalsService {
   TotalsStore store_;
   TotalsSaver saver_;
   SeriesReader reader_;
-  LoadMetrics load_metrics_;
 };
 
 }  // namespace flowstitch::collector

@@ -2,7 +2,7 @@
 
 #include "collector/capacity/traffic_rollup.h"
 #include "collector/index/flow_index_builders.h"
-#include "collector/totals/load_metrics.h"
+#include "collector/index/flow_rollup.h"
 #include "tests/collector/totals/totals_fixture.h"
 
 namespace flowstitch::collector {
@@ -257,29 +257,23 @@ TEST_F(TotalsTest, RollupsAndDayFilesGiveTheSameAnswersAndMayBeDamaged) {
   EXPECT_FALSE(DayFile::open_file(shards_[0].store, partition));
 }
 
-TEST_F(TotalsTest, MetricsHaveTheRatesOfTheLastEpochThatWereFullyCounted) {
-  add_manifests(0, 30, {0});
-  open_epoch_ = 1;
+TEST_F(TotalsTest, ARollupOfRelease6AnswersForPortsButNotForPrefixesUntilItIsReplaced) {
+  add_epochs(0, 1);
   Shard& shard = shards_[0];
-  make_traffic_rollup_builder(deployment_, shard.store, [&](const auto& identity) {
-    return shard.store.read_local(identity.epoch);
-  }).update_epoch(read_epoch_identities(shard.store, kNewYear, kNewYear).at(0), {});
-  LoadMetrics loads(shard.context, shard.summer);
-  loads.update_metrics();
-  Metrics metrics;
-  loads.collect_metrics(metrics);
-  std::string text;
-  for (const Metric& metric : metrics) {
-    if (metric.value > 0)
-      text += fmt::format("{} {} {}\n", metric.name, metric.labels[0].second, metric.value);
-  }
-  EXPECT_EQ(text,
-            "link_bits_per_second b 400\nlink_packets_per_second b 0.5\n"
-            "port_bits_per_second c 400\nport_packets_per_second c 0.5\n");
-  open_epoch_ = 4;
-  metrics.clear();
-  loads.collect_metrics(metrics);
-  EXPECT_TRUE(metrics.empty());
+  const EpochIdentity identity = read_epoch_identities(shard.store, kNewYear, kNewYear).at(0);
+  SortedFileWriter writer(locate_epoch_file(kFlowRollup, kNewYear).get_path(shard.store));
+  std::string value;
+  append_group_totals({1, 1, 7}, value);  // Differs from the flow, to show which is read.
+  writer.add_entry(make_rollup_key(TableId::kDestinationPorts, {6, 443}), value);
+  writer.finish_file(encode_index_metadata(
+      {.version = 1}, {kTotalsTiming.epoch_us, {identity}, pack_timing_bounds(kTotalsTiming)}));
+  EXPECT_EQ(read_columns({"bytes"}, {{"kind", "dst_ports"}}), "1007\n");
+  EXPECT_EQ(read_columns({"bytes"}, {{"kind", "dst_prefixes"}}), "2000\n");
+  const RunBuilder runs{shard.store, kTotalsTiming, [&](const EpochIdentity&) {
+                          return shard.merges.read_epochs(kNewYear, kNewYear).at(0);
+                        }};
+  make_flow_index_builders(runs)[0].update_epoch(identity, {});
+  EXPECT_EQ(read_columns({"bytes"}, {{"kind", "dst_ports"}}), "2000\n");
 }
 
 TEST_F(TotalsTest, BadRequestsAreRefused) {
