@@ -12,7 +12,14 @@ from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
 
-from suite_results import Summary, format_results, list_epochs, list_steady_targets, list_targets
+from suite_results import (
+    Summary,
+    format_results,
+    list_epochs,
+    list_steady_targets,
+    list_surge_targets,
+    list_targets,
+)
 from suite_scenarios import (
     SCENARIO_SETS,
     Scale,
@@ -69,6 +76,8 @@ def print_results(arguments: argparse.Namespace, scenarios: list[Scenario]) -> i
         failures += [f"{scenario.name}: {violation}" for violation in summary["violations"]]
     if arguments.set == "steady":
         targets = list_steady_targets(list_epochs(summaries.values()))
+    elif arguments.set == "surges":
+        targets = list_surge_targets(summaries, arguments.allow_overlap)
     else:
         protects_worst_path = arguments.min_coverage_cap == 1
         targets = list_targets(summaries.values(), arguments.allow_overlap, protects_worst_path)

@@ -115,6 +115,31 @@ def list_steady_targets(epochs: list[EpochResult]) -> list[Target]:
     ]
 
 
+def list_surge_targets(summaries: dict[str, Summary], allows_overlap: bool) -> list[Target]:
+    """For the `surges` set, whose names tell the hierarchies from the other networks."""
+    hierarchies: list[EpochResult] = []
+    others: list[EpochResult] = []
+    for name, summary in summaries.items():
+        (hierarchies if name.startswith("hierarchy") else others).extend(list_epochs([summary])[1:])
+    epochs = hierarchies + others
+    if allows_overlap:
+        shares = [epoch.missing_share for epoch in epochs if epoch.has_complete_plan]
+        return [Target("Missing flows where the offline plan is complete", shares, 0.0001)]
+    complete = [epoch for epoch in hierarchies if epoch.has_complete_plan]
+    path_losses = [epoch.worst_path_shortfall for epoch in complete]
+    regrets = [epoch.regret for epoch in others]
+    shortfalls = [epoch.worst_path_shortfall for epoch in others]
+    extra_shares = [epoch.fields["extra_record_share"] for epoch in epochs]
+    return [
+        Target("Hierarchies: missing flows", [epoch.missing_share for epoch in complete], 0.001),
+        Target("Hierarchies: worst path's shortfall, median", path_losses, 0.1, median, ".3f"),
+        Target("Others: regret, median", regrets, 0, median),
+        Target("Others: regret, worst", regrets, 0.01),
+        Target("Others: worst path's shortfall, median", shortfalls, 0.15, median, ".3f"),
+        Target("Extra records, median", extra_shares, 0.15, median),
+    ]
+
+
 def list_overflow_targets(epochs: list[EpochResult]) -> list[Target]:
     overflowing = [epoch for epoch in epochs if "overflow" in epoch.fields["gap_reasons"]]
     moderate = [

@@ -1,8 +1,11 @@
 """The scenarios of the benchmark suite, as options of `flowstitch generate`."""
 
+import csv
 import json
+import re
 import subprocess
 import zlib
+from collections import Counter
 from dataclasses import dataclass, replace
 from itertools import product
 from pathlib import Path
@@ -32,6 +35,9 @@ class Scenario:
     topology_path: Path | None = None  # Replaces family and router_count.
     kills_collector: bool = False
     is_realistic: bool = True  # Otherwise every flow follows a shortest path to its egress.
+    # If set, the budget gives the offline plan this peak utilization, and after the first epoch one
+    # of the largest routers surges in each.
+    peak_utilization: float | None = None
 
 
 @dataclass(frozen=True)
@@ -87,11 +93,30 @@ HIERARCHIES = [
     Scenario(f"hierarchy-{index}", "hierarchy", USUAL, skew, local_share, 300, (3, 3), (1, 8))
     for index, (skew, local_share) in enumerate(product((1.0, 1.1, 1.2), (0.0, 0.2)))
 ]
+SURGES = [
+    Scenario(
+        f"hierarchy-{index}",
+        "hierarchy",
+        AMPLE,
+        1.0,
+        0.0,
+        300,
+        (3, 3),
+        (1, 8),
+        0,
+        peak_utilization=utilization,
+    )
+    for index, utilization in enumerate((0.6, 0.7, 0.8))
+] + [
+    Scenario(f"other-{family}", family, USUAL, 1.2, 0.2, 300, (3, 5), (1, 8))
+    for family in ("mesh", "rings", "dense")
+]
 SCENARIO_SETS = {
     "development": DEVELOPMENT,
     "reporting": REPORTING,
     "steady": STEADY,
     "hierarchies": HIERARCHIES,
+    "surges": SURGES,
     "design-target": DESIGN_TARGET,
 }
 
@@ -158,12 +183,43 @@ def list_generate_options(scenario: Scenario, scale: Scale) -> list[str]:
     ]
 
 
+def add_largest_router_surges(scenario: Scenario, scale: Scale, directory: Path) -> None:
+    """Each lasts from 40% of an epoch to its end, in both directions."""
+    flow_counts: Counter[str] = Counter()
+    with (directory / "demands.csv").open() as stream:
+        for row in csv.DictReader(stream):
+            flow_counts[row["source"]] += round(float(row["flows"]))
+    epoch_seconds = EPOCH_SECONDS * scale.time
+    with (directory / "scenario.toml").open("a") as stream:
+        for index, (router, _) in enumerate(flow_counts.most_common(scale.epoch_count - 1)):
+            for source, target in ((router, "*"), ("*", router)):
+                stream.write(
+                    f'\n[[event]]\nat = {(index + 1.4) * epoch_seconds:g}\nkind = "surge"\n'
+                    f'source = "{source}"\ntarget = "{target}"\n'
+                    f"factor = {scenario.surge_factors[0]}\nduration = {0.6 * epoch_seconds:g}\n"
+                )
+
+
+def set_peak_utilization(program: Path, utilization: float, directory: Path) -> None:
+    """Replaces the scenario's budget, which must suffice for a level plan."""
+    path = directory / "scenario.toml"
+    before, budget, after = re.split(r"(?<=record_budget = )(\d+)", path.read_text())
+    options = [f"--topology={directory / 'links.csv'}", f"--demands={directory / 'demands.csv'}"]
+    options += [f"--budget={budget}", f"--output={directory / 'plan.json'}"]
+    output = subprocess.check_output([program, "plan", *options], text=True)
+    (planned,) = re.findall(r"Peak utilization +([\d.]+)", output)
+    path.write_text(f"{before}{round(int(budget) * float(planned) / utilization)}{after}")
+
+
 def write_scenario(
     program: Path, scenario: Scenario, scale: Scale, seed_text: str, directory: Path
 ) -> None:
     seed = zlib.crc32(f"{seed_text}/{scenario.name}".encode())
     options = [f"--seed={seed}", f"--output={directory}", *list_generate_options(scenario, scale)]
     subprocess.run([program, "generate", *options], check=True, stdout=subprocess.DEVNULL)
+    if scenario.peak_utilization:
+        set_peak_utilization(program, scenario.peak_utilization, directory)
+        add_largest_router_surges(scenario, scale, directory)
     if scenario.kills_collector:
         epoch_seconds = EPOCH_SECONDS * scale.time
         with (directory / "scenario.toml").open("a") as stream:
