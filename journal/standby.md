@@ -96,7 +96,7 @@ instead of 58 to 67, which includes the flood detector and the live counters, an
 ## Missing bytes
 
 Unassigned ranges do lose large flows. Without standby, the dense network's first epoch, under a level plan that only overflows, missed 15.9% of the flows and 3.5% of the bytes. Under pattern plans it missed 15% to 16% and 8% to 17%. The mesh gave 1.9% and 0.5%, and
-then 2.3% to 3.0% and 1.9% to 2.6%. Standby lowered the mesh's missing bytes from 1.9% to 1.0%. The fix would be an owner for each gap that admits only large flows, as evicted ranges do. It was not built.
+then 2.3% to 3.0% and 1.9% to 2.6%. Standby lowered the mesh's missing bytes from 1.9% to 1.0%. [Large flow ranges](large-flow-ranges.md) are the fix.
 
 ## Grants across link events
 
@@ -141,3 +141,41 @@ The chosen order withdraws more of a lost range's claim, which matters if the ra
 ## Bytes with every table full
 
 Two hierarchies of 60 routers with 1.23 times as many flows as slots did not repeat the design target's higher loss of bytes. With real processes, standby missed fewer bytes in all 12 epochs: 11.0% against 12.5% with unlimited grants, and 10.7% against 13.0% without overlaps.
+
+## Surges at one site: what did not reach 0.1%
+
+Hierarchies of 80 routers with threefold surges at their largest routers, in `bench/controller/control`. Where the offline plan is complete, the worst epochs miss 0.1% to 1.5%. In most of those cases, the lost flows ended before a
+version, lie in a range that the site's core erased, and have a new owner that had not held it. One such version moved 43% of all flows. Cells are the mean % missing and the mean worst path.
+
+| Variant | Networks | Before | After |
+|---|---|--:|--:|
+| The version names the lost ranges that a new owner lacks, and the others go first (commit "Try versions that name the lost ranges...") | Four, replayed | 0.29, 0.81 | 0.27, 0.85 |
+| The same after the continuing flows | | | 0.27, 0.81 |
+| The same, also erasing large flows there, and flows of up to 16 means elsewhere | | | 0.24, 0.86, and four times the missing bytes |
+| Erasing flows of up to 16 means, without such a version | | | 0.25, 0.81, and three times the missing bytes |
+| Gained ranges before the unheld ones | | | 0.36, 0.81 |
+| A surging context keeps standby farther | Four | 0.29, 0.81 | 0.25, 0.82 |
+| An unheld flow costs 1; the next epoch has weight 0.02; the forecast error is 0.1 or 0.4 | | | 0.35; 0.40; 0.33, 0.30 |
+| Standby reaches farther toward a surging link; toward a busy link; both | Eight | 0.30, 0.85 | 0.31; 0.34; 0.33 |
+
+None was kept. I had expected the first to remove most of the loss, because the cores end with as many duplicates in lost ranges as they lose flows. Changing the order hardly changed that count. No order helps once a table must erase
+all that it has lost. What remains is standby that the controller places, from plans for hypothetical surges.
+
+## A priority plan
+
+With `--allow-overlap`, exporting every standby entry is a priority plan whose priority is the distance from the own ranges. On seven replayed networks it lowered the mean loss from 1.07% to 1.05%, and raised the extra records from 36% to 110%.
+The prototype's priority, the share of a slice that no other table keeps, was not built. It may still gain: the tight mesh missed 7.3% while its full tables held 17% duplicates.
+
+## CPU time in the testbed
+
+30 routers with ample budgets, sampled by `perf` at a load of 40 to 200, took 23.1 CPU seconds against 10.7 with 0.6.0. The cost is spread: about 2.5 s for the live view, 2.5 s for standby, 0.3 s for floods, and the rest in functions that both
+releases have, and in the kernel.
+
+| Change | CPU seconds |
+|---|--:|
+| The live view's sketches prefetch entries, and clear them without `rep stos` | 1.9 to 1.1 |
+| The scan for standby entries has no branch | 0.5 to 0.4 |
+| A table of coarse slices finds most claims | 0.3 to 0.2 |
+| New contexts need no second lookup | 0.2 to 0 |
+
+The total fell to 19.3 s, partly because the load was lower. Most of the rest is the features' own work: every packet updates a table entry and, at an ingress, two sketches.

@@ -90,7 +90,7 @@ std::vector<EntryPosition> Sampler::sample_standby_entries() const {
 }
 
 void Sampler::record_large_flow_ranges(const ClaimLedger& claims) {
-  if (standby_count_ == 0 || !claims.has_large_flow_ranges()) return;
+  if (standby_count_ == 0 || large_flow_share_ == 0 || !claims.has_large_flow_ranges()) return;
   table_.visit_slots([&](SlotIndex slot) {
     if (table_.is_standby(slot))
       standby_count_ -= try_record_standby_entry(slot, claims, /*min_bytes=*/0);
