@@ -5,6 +5,8 @@
 #include <limits>
 #include <utility>
 
+#include "controller/planner/task_pool.h"
+
 namespace flowstitch::controller {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr double kSimplexTolerance = 1e-9;
 constexpr double kMinPivot = 1e-7;
 constexpr double kNegligible = 1e-13;
 constexpr double kMaxResidual = 2e-8;
+constexpr size_t kMinEntriesPerThread = 100'000;  // For fewer, waking a thread takes longer.
 // Random changes of this size to bounds and costs prevent cycling at degenerate vertices.
 constexpr double kPerturbation = 5e-8;
 
@@ -174,11 +177,17 @@ void LinearProgram::apply_pivot(size_t row, size_t column) {
   pivot_row[column] = 1;
   for (double& entry : pivot_row) entry *= inverse;
   values_[row] *= inverse;
-  for (size_t other = 0; other < tableau_.size(); ++other) {
-    if (other == row) continue;
-    values_[other] -= tableau_[other][column] * values_[row];
-    eliminate_column(tableau_[other], column, pivot_row);
-  }
+  const size_t row_count = tableau_.size();
+  const size_t part_count = std::clamp<size_t>(row_count * pivot_row.size() / kMinEntriesPerThread,
+                                               1, threads_.thread_count);
+  run_pooled_tasks(part_count, threads_, [&](size_t part, size_t) {
+    const size_t end = row_count * (part + 1) / part_count;
+    for (size_t other = row_count * part / part_count; other < end; ++other) {
+      if (other == row) continue;
+      values_[other] -= tableau_[other][column] * values_[row];
+      eliminate_column(tableau_[other], column, pivot_row);
+    }
+  });
   eliminate_column(reduced_costs_, column, pivot_row);
   std::swap(basic_variables_[row], nonbasic_variables_[column]);
   get_position(basic_variables_[row]) = {true, row};

@@ -9,6 +9,8 @@
 #include <span>
 #include <vector>
 
+#include "common/base/parallel.h"
+
 namespace flowstitch::controller {
 
 // Maximizes objective * x subject to matrix * x <= bounds and x >= 0. Coefficients should be
@@ -16,6 +18,9 @@ namespace flowstitch::controller {
 // previous basis. Rows and columns are numbered in order of addition, and removal closes the gaps.
 class LinearProgram {
  public:
+  // The threads do not affect any result.
+  explicit LinearProgram(const ThreadOptions& threads = {}) : threads_(threads) {}
+
   // `coefficients` has one value per column.
   void add_row(std::span<const double> coefficients, double bound);
   // `coefficients` has one value per row.
@@ -59,6 +64,7 @@ class LinearProgram {
   // Recomputes the tableau of the present basis from the matrix, which removes rounding errors.
   void rebuild_tableau();
 
+  ThreadOptions threads_;
   std::vector<std::vector<double>> matrix_;
   std::vector<double> bounds_;
   std::vector<double> objective_;

@@ -44,6 +44,7 @@ MasterProblem::MasterProblem(const PlanningProblem& problem)
     : problem_(problem),
       flow_unit_(1 / std::max(problem.total_flow_count, 1.0)),
       has_budget_rows_(problem.graph.get_router_count()) {
+  program_ = LinearProgram(problem.graph.get_threads());
   for (const ColumnKind kind : {kMinCoverage, kHeadroom, kShortfall}) add_column({kind});
   add_row({ConstraintKind::kColumnBound, 0, {}, kMinCoverage}, problem.options.min_coverage_cap);
   add_row({ConstraintKind::kColumnBound, 0, {}, kHeadroom}, 1);

@@ -5,6 +5,7 @@
 #include <limits>
 #include <tuple>
 
+#include "controller/planner/overlap.h"
 #include "controller/planner/parallel_passes.h"
 
 namespace flowstitch::controller {
@@ -12,50 +13,46 @@ namespace {
 
 constexpr double kUnreachable = std::numeric_limits<double>::infinity();
 
-// The least coverage from each vertex to one target.
-class SuffixCoverage {
+// For each node, the least coverage of the paths from it to an egress, or from an ingress to it.
+class LeastCoverages {
  public:
-  SuffixCoverage(const ContextGraph& graph, std::span<const double> widths)
-      : graph_(graph),
-        widths_(widths),
-        coverages_(graph.get_vertex_count()),
-        first_contexts_(graph.get_vertex_count()) {}
-
-  void set_target(RouterId target) {
-    egress_ = graph_.get_egress_vertex(target);
-    std::ranges::fill(coverages_, kUnreachable);
-    coverages_[egress_] = 0;
-    for (const ContextId id : graph_.list_contexts_toward(target)) {
-      const ContextArc arc = graph_.get_arc(id);
-      const double coverage = widths_[id] + coverages_[arc.head];
-      if (coverage < coverages_[arc.tail]) {
-        coverages_[arc.tail] = coverage;
-        first_contexts_[arc.tail] = id;
-      }
+  LeastCoverages() = default;
+  LeastCoverages(const ContextGraph& graph, const PathGroup& group, std::span<const double> widths,
+                 Direction direction)
+      : is_upstream_(direction == Direction::kUpstream),
+        coverages_(group.get_node_count(), kUnreachable),
+        steps_(group.get_node_count()) {
+    const auto relax_step = [&](const PathStep& step, PathNode from, PathNode to) {
+      const double coverage = coverages_[from] + widths[step.id];
+      if (coverage >= coverages_[to]) return;
+      coverages_[to] = coverage;
+      steps_[to] = &step;
+    };
+    if (is_upstream_) {
+      std::fill_n(coverages_.begin(), graph.get_router_count(), 0);
+      for (const PathStep& step : group.steps) relax_step(step, step.tail, step.head);
+    } else {
+      for (const PathNode node : group.egress_nodes) coverages_[node] = 0;
+      for (auto step = group.steps.rbegin(); step != group.steps.rend(); ++step)
+        relax_step(*step, step->head, step->tail);
     }
   }
 
-  double get_coverage(RouterId source) const {
-    return coverages_[graph_.get_ingress_vertex(source)];
-  }
-
-  // Stores the worst path from `source` in `path` if its coverage is less than that of `path`.
-  void update_worst_path(RouterId source, CoveredPath& path) const {
-    if (get_coverage(source) >= path.coverage) return;
-    path.coverage = get_coverage(source);
-    path.contexts.clear();
-    for (VertexId vertex = graph_.get_ingress_vertex(source); vertex != egress_;
-         vertex = graph_.get_arc(path.contexts.back()).head) {
-      path.contexts.push_back(first_contexts_[vertex]);
+  // Stores the worst path that ends or begins at `node` in `path`, if its coverage is less.
+  void update_worst_path(PathNode node, CoveredPath& path) const {
+    if (coverages_[node] >= path.coverage) return;
+    path = {coverages_[node]};
+    for (const PathStep* step = steps_[node]; step != nullptr;
+         step = steps_[is_upstream_ ? step->tail : step->head]) {
+      path.contexts.push_back(step->id);
     }
+    if (is_upstream_) std::ranges::reverse(path.contexts);
   }
 
  private:
-  const ContextGraph& graph_;
-  std::span<const double> widths_;
+  bool is_upstream_ = false;
   std::vector<double> coverages_;
-  std::vector<ContextId> first_contexts_;
-  VertexId egress_ = 0;
+  std::vector<const PathStep*> steps_;  // The adjacent step of that path; null at its other end.
 };
 
 }  // namespace
@@ -91,13 +88,17 @@ std::vector<CoveredPath> find_worst_paths(const ContextGraph& graph, std::span<c
                                           double threshold, size_t max_count) {
   // The worst path from each router, then the worst path to each router.
   std::vector<CoveredPath> paths(2 * graph.get_router_count(), {threshold});
-  SuffixCoverage suffixes(graph, widths);
-  for (const RouterId target : graph.get_endpoints().edge_routers) {
-    suffixes.set_target(target);
-    for (const RouterId source : graph.get_endpoints().edge_routers) {
-      suffixes.update_worst_path(source, paths[source]);
-      suffixes.update_worst_path(source, paths[graph.get_router_count() + target]);
+  const auto search_group = [&](const PathGroup& group) {
+    const LeastCoverages prefixes(graph, group, widths, Direction::kUpstream);
+    for (size_t index = 0; index < group.targets.size(); ++index) {
+      prefixes.update_worst_path(group.egress_nodes[index],
+                                 paths[graph.get_router_count() + group.targets[index]]);
     }
+    return LeastCoverages(graph, group, widths, Direction::kDownstream);
+  };
+  for (const LeastCoverages& suffixes : map_path_groups(graph, search_group)) {
+    for (const RouterId source : graph.get_endpoints().edge_routers)
+      suffixes.update_worst_path(source, paths[source]);
   }
   std::erase_if(paths, [](const CoveredPath& path) { return path.contexts.empty(); });
   std::ranges::sort(paths, {},

@@ -5,6 +5,7 @@
 #include <tuple>
 
 #include "controller/planner/overlap.h"
+#include "controller/planner/parallel_passes.h"
 #include "controller/planner/pricing.h"
 
 namespace flowstitch::controller {
@@ -16,19 +17,27 @@ SliceSet make_single_slice(int slice, bool is_cut = false) {
   return SliceSet(SliceMask::make_interval(slice, slice + 1), is_cut);
 }
 
-bool is_gaining(ContextId id, const SliceSet& slices, const SliceLoads& loads) {
+bool is_gaining(FillRule rule, ContextId id, const SliceSet& slices, const SliceLoads& loads) {
+  if (rule == FillRule::kBudget) {
+    const PlanningProblem& problem = loads.get_objective().get_problem();
+    const RouterId router = problem.graph.get_router(id);
+    return loads.get_state().tables[router].load.record_counts.next +
+               problem.flow_counts[id] * slices.count / kSliceCount <=
+           problem.get_usable_budget(router);
+  }
   return loads.is_free_of_cost(id, slices) ||
          loads.compute_gain(loads.get_state(), id, slices, 1) > 0;
 }
 
 // Returns the slices of `free_mask` that `id` takes, starting with those that it already holds.
-SliceMask take_gaining_slices(ContextId id, const SliceMask& free_mask, SliceLoads& loads) {
+SliceMask take_gaining_slices(FillRule rule, ContextId id, const SliceMask& free_mask,
+                              SliceLoads& loads) {
   SliceMask taken;
   const SliceMask& held = loads.get_held_mask(id);
   for (const SliceMask& mask : {free_mask & held, free_mask & ~held}) {
     for (int slice = mask.find_slice(0); slice < kSliceCount; slice = mask.find_slice(slice + 1)) {
       const SliceSet slices = make_single_slice(slice);
-      if (!is_gaining(id, slices, loads)) return taken;
+      if (!is_gaining(rule, id, slices, loads)) return taken;
       loads.apply_change(id, slices, 1);
       taken |= slices.mask;
     }
@@ -130,27 +139,30 @@ SliceMasks find_released_slices(RouteCache& routes, const SliceMasks& former_mas
   return released;
 }
 
-void fill_gaps(RouteCache& routes, SliceMasks offered_masks, SliceMasks& masks, SliceLoads& loads) {
+void fill_gaps(RouteCache& routes, SliceMasks offered_masks, SliceMasks& masks, SliceLoads& loads,
+               FillRule rule) {
   const PlanningProblem& problem = loads.get_objective().get_problem();
   if (std::ranges::all_of(offered_masks, &SliceMask::is_empty)) return;
   const SliceMasks upstream = unite_path_masks(problem.graph, masks, Direction::kUpstream);
   const SliceMasks downstream = unite_path_masks(problem.graph, masks, Direction::kDownstream);
-  Pattern ids;
-  std::vector<double> values(masks.size());
-  for (ContextId id = 0; id < masks.size(); ++id) {
-    SliceMask& mask = offered_masks[id] &= ~(upstream[id] | downstream[id] | masks[id]);
-    if (mask.is_empty() || !problem.can_gain_ranges(id)) continue;
+  std::vector<double> values(masks.size(), -1);  // Negative for a context that takes nothing.
+  visit_indexes(problem.graph.get_threads(), masks.size(), [&](size_t id) {
+    const SliceMask& mask = offered_masks[id] &= ~(upstream[id] | downstream[id] | masks[id]);
+    if (mask.is_empty() || !problem.can_gain_ranges(id)) return;
     const SliceMask held = mask & loads.get_held_mask(id);
-    if (!is_gaining(id, make_single_slice((held.is_empty() ? mask : held).find_slice(0)), loads))
-      continue;
-    ids.push_back(id);
-    values[id] = loads.get_context_value(id);
+    const SliceSet slices = make_single_slice((held.is_empty() ? mask : held).find_slice(0));
+    if (is_gaining(rule, id, slices, loads))
+      values[id] = std::max(loads.get_context_value(id), 0.0);
+  });
+  Pattern ids;
+  for (ContextId id = 0; id < masks.size(); ++id) {
+    if (values[id] >= 0) ids.push_back(id);
   }
   std::ranges::stable_sort(ids, std::greater{}, [&](ContextId id) { return values[id]; });
   const ConflictGraph* conflicts = routes.get_some_conflicts(ids);
   if (conflicts == nullptr) return;
   for (const ContextId id : ids) {
-    const SliceMask taken = take_gaining_slices(id, offered_masks[id], loads);
+    const SliceMask taken = take_gaining_slices(rule, id, offered_masks[id], loads);
     if (taken.is_empty()) continue;
     masks[id] |= taken;
     for (const ContextId other : (*conflicts)[id]) offered_masks[other] &= ~taken;

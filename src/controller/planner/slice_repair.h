@@ -16,9 +16,13 @@ void remove_overlapping_slices(RouteCache& routes, const SliceMask& cut_mask, Sl
 SliceMasks find_released_slices(RouteCache& routes, const SliceMasks& former_masks,
                                 const SliceMasks& masks);
 
-// Gives each context those of its `offered_masks` that no context on its paths owns, as far as that
-// is a gain. The most valuable contexts choose first.
-void fill_gaps(RouteCache& routes, SliceMasks offered_masks, SliceMasks& masks, SliceLoads& loads);
+// A context takes slices while that is a gain, or while its router stays within the budget.
+enum class FillRule { kGain, kBudget };
+
+// Gives each context those of its `offered_masks` that no context on its paths owns, as far as
+// `rule` allows. The most valuable contexts choose first.
+void fill_gaps(RouteCache& routes, SliceMasks offered_masks, SliceMasks& masks, SliceLoads& loads,
+               FillRule rule = FillRule::kGain);
 
 // Takes the least valuable slices per record from each router that exceeds its budget. It may
 // shrink cuts.

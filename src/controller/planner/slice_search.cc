@@ -225,7 +225,10 @@ RangesByContext SliceSearch::build_ranges() const { return convert_to_ranges(com
 RangesByContext SliceSearch::build_ranges_within_budgets(double path_scale) const {
   SliceMasks masks = compute_masks();
   SliceLoads loads = loads_;
-  trim_to_budgets(compute_cut_mask(), path_scale, masks, loads);
+  const SliceMask cut_mask = compute_cut_mask();
+  trim_to_budgets(cut_mask, path_scale, masks, loads);
+  // Prices leave about as many tables below their budgets as above.
+  fill_gaps(routes_, SliceMasks(masks.size(), ~cut_mask), masks, loads, FillRule::kBudget);
   return convert_to_ranges(masks);
 }
 
