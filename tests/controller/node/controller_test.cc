@@ -791,7 +791,8 @@ TEST_F(ControllerTest, PlanForASurgeEndsWithIt) {
     cluster_->set_surge({});
     cluster_->run_epochs(0.04);  // Until the next epoch has begun.
     if (has_gap) {
-      // A known issue: the gaps of a plan for a long surge last until its successor is delivered.
+      // These routers hold no standby entries, so the gaps last until the next version arrives.
+      // surge_end_test has tables with such entries.
       EXPECT_NONFATAL_FAILURE(run_without_gaps(0.21), "run_and_measure_coverage");
     } else {
       run_without_gaps(0.21);
