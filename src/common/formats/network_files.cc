@@ -159,7 +159,7 @@ std::vector<Demand> parse_demand_file(std::string_view content, const std::strin
   std::vector<Demand> rows = parse_demands(remove_byte_order_mark(content), path, topology);
   if (rows.empty()) throw InputError("{} has no demands", path);
   const auto get_pair = [](const Demand& row) { return pack_hops(row.source, row.target); };
-  std::ranges::stable_sort(rows, {}, get_pair);
+  if (!std::ranges::is_sorted(rows, {}, get_pair)) std::ranges::stable_sort(rows, {}, get_pair);
   std::vector<Demand> demands;
   demands.reserve(rows.size());
   for (const Demand& row : rows) {
