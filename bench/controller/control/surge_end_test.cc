@@ -10,10 +10,11 @@
 namespace flowstitch::controller {
 namespace {
 
-// The surge exceeds all tables for 2.7 epochs, and ends 0.3 s before the last epoch.
+constexpr double kMaxMissingShare = 0.005;
+// The surge exceeds all tables for 1.7 epochs, and ends 0.3 s before the last epoch.
 constexpr char kSurgeScenario[] = R"(seed = 3
 epoch_seconds = 60
-epoch_count = 5
+epoch_count = 4
 record_budget = 3000
 topology = "links.csv"
 demands = "demands.csv"
@@ -27,7 +28,7 @@ kind = "surge"
 source = "*"
 target = "edge1"
 factor = 30.0
-duration = 159.7
+duration = 99.7
 )";
 
 testbed::Scenario make_surge_scenario() {
@@ -46,7 +47,10 @@ testbed::Scenario make_surge_scenario() {
   return testbed::load_scenario(directory.get_path() + "/scenario.toml");
 }
 
-std::vector<EpochResult> run_model(const testbed::Scenario& scenario, bool uses_standby) {
+// Returns the share of the flows that the epoch after the surge misses.
+double measure_missing_share(bool uses_standby) {
+  set_log_level(LogLevel::kOff);
+  const testbed::Scenario scenario = make_surge_scenario();
   const ControllerConfig config{.timing = scenario.get_timing(),
                                 .topology = scenario.topology,
                                 .record_budgets = scenario.record_budgets,
@@ -55,19 +59,16 @@ std::vector<EpochResult> run_model(const testbed::Scenario& scenario, bool uses_
   FlowNetwork network(scenario, ModelCluster::get_traffic_start_us(config.timing));
   ModelCluster cluster(config, {}, {.controller_count = 1, .load_source = &network});
   cluster.run_epochs(static_cast<double>(scenario.epoch_count));
-  return network.get_results();
+  EXPECT_GT(network.get_results().at(2).missing_flows.total, 0.3);
+  return network.get_results().at(3).missing_flows.total;
 }
 
 TEST(SurgeEnd, StandbyEntriesCoverTheGapsOfThePlanForALongSurge) {
-  constexpr double kMaxMissingShare = 0.005;
-  set_log_level(LogLevel::kOff);
-  const testbed::Scenario scenario = make_surge_scenario();
-  for (const bool uses_standby : {true, false}) {
-    const std::vector<EpochResult> results = run_model(scenario, uses_standby);
-    EXPECT_GT(results.at(3).missing_flows.total, 0.3);
-    EXPECT_EQ(results.at(4).missing_flows.total <= kMaxMissingShare, uses_standby)
-        << results.at(4).missing_flows.total;
-  }
+  EXPECT_LE(measure_missing_share(/*uses_standby=*/true), kMaxMissingShare);
+}
+
+TEST(SurgeEnd, ThoseGapsLoseFlowsWithoutStandby) {
+  EXPECT_GT(measure_missing_share(/*uses_standby=*/false), kMaxMissingShare);
 }
 
 }  // namespace

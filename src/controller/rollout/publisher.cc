@@ -200,8 +200,10 @@ bool Publisher::can_send(const Version& version) const {
       saver_.is_saved_on_any_shard(save->second.id)) {
     return true;
   }
-  // A former leader has sent it.
-  return 2 * routers_.count_routers_with_version(version.get_number()) > config_.get_router_count();
+  // A former leader has sent it. For an own version, later numbers only show a later leader.
+  const bool is_inherited = first_own_number_ == 0 || version.get_number() < first_own_number_;
+  return is_inherited &&
+         2 * routers_.count_routers_with_version(version.get_number()) > config_.get_router_count();
 }
 
 // It is the only unsent version, because none is accepted behind one that waits for every shard.
