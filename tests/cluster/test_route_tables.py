@@ -20,6 +20,7 @@ from collectors import EPOCH_SECONDS, LOADER, Collectors
 from frr_bgp import dump_frr_table
 from mrt_dumps import encode_dump, encode_records, generate_table, make_route, parse_prefix
 from route_model import ROUTE_FIELDS, RouteModel, add_route_fields, draw_routes
+from test_following import run_follower, wait_for_lines
 from watch_process import Watch, format_rules
 
 FILTER = "src port < 6000"
@@ -255,6 +256,16 @@ def test_hunts_filter_and_group_by_routes(cluster, history, tmp_path):
     }
     assert epochs & set(range(EPOCH_COUNT)) == {0, 4}
     assert all("No route table applies" in error["error"] for error in errors)
+
+
+def test_followed_query_has_the_routes_and_names_the_epochs_without(cluster, history, tmp_path):
+    options = [history.period[0], "--filter", FILTER, "--bgp", "--revision-window=1000"]
+    with run_follower(cluster.config_path, tmp_path, "query", "--format=jsonl", *options):
+        wait_for_lines(tmp_path, len(history.flows))
+    rows = parse_json_lines((tmp_path / "output").read_text())
+    fields = [*KEY_FIELDS, *ROUTE_FIELDS]
+    assert select_fields(rows, fields) == select_fields(history.flows, fields)
+    assert (tmp_path / "log").read_text().count("No route table applies") >= 2
 
 
 def test_web_page_groups_by_origin_and_links_to_its_flows(cluster, history, tmp_path):
