@@ -44,7 +44,22 @@ void FieldReader::convert_addresses(Endpoint endpoint, RowSelection rows, Conver
   for (uint64_t& value : std::span(values).first(rows.size())) value = cache[value];
 }
 
+// A filter and a grouping read a field several times, each time for some of the same rows.
 void FieldReader::read_route_values(Field field, RowSelection rows, ValueBlock& values) {
+  RouteCache& cache = route_caches_[field];
+  if (!cache.dictionary_values.empty()) return look_up_routes(field, rows, cache, values);
+  size_t found_count = 0;
+  for (size_t index = 0; index < cache.rows.size() && found_count < rows.size(); ++index) {
+    if (cache.rows[index] == rows[found_count]) values[found_count++] = cache.values[index];
+  }
+  if (found_count == rows.size()) return;
+  look_up_routes(field, rows, cache, values);
+  cache.rows.assign(rows.begin(), rows.end());
+  cache.values.assign(values.begin(), values.begin() + std::ssize(rows));
+}
+
+void FieldReader::look_up_routes(Field field, RowSelection rows, RouteCache& cache,
+                                 ValueBlock& values) {
   const Endpoint endpoint = get_endpoint(field);
   const std::optional<Epoch> epoch =
       routes_->needs_history(field) ? chunk_.find_constant(Field::kEpoch) : 0;
@@ -52,7 +67,7 @@ void FieldReader::read_route_values(Field field, RowSelection rows, ValueBlock& 
     const auto find_values = [&](std::span<NumericAddress> addresses, uint64_t* output) {
       routes_->find_values(field, addresses, {&*epoch, 1}, output);
     };
-    return convert_addresses(endpoint, rows, find_values, route_values_[field], values);
+    return convert_addresses(endpoint, rows, find_values, cache.dictionary_values, values);
   }
   thread_local AddressBlock addresses;
   ValueBlock epochs;

@@ -53,11 +53,19 @@ class FieldReader {
   void read_address_hashes(const KeyField& key, RowSelection rows, ValueBlock& hashes);
 
  private:
+  struct RouteCache {
+    std::vector<uint64_t> dictionary_values;
+    // Those of the last lookup.
+    std::vector<uint32_t> rows;
+    std::vector<uint64_t> values;
+  };
+
   // Calls `convert(addresses, output)` once per dictionary entry, unless few rows are selected.
   template <typename Converter>
   void convert_addresses(Endpoint endpoint, RowSelection rows, Converter convert,
                          std::vector<uint64_t>& cache, ValueBlock& values);
   void read_route_values(Field field, RowSelection rows, ValueBlock& values);
+  void look_up_routes(Field field, RowSelection rows, RouteCache& cache, ValueBlock& values);
   void read_duration_ms(RowSelection rows, ValueBlock& values);
   // dividend * factor / divisor, or 0 if the divisor is 0.
   void read_ratio(Field dividend, uint64_t factor, Field divisor, RowSelection rows,
@@ -68,7 +76,7 @@ class FieldReader {
   const RouteLookup* routes_;
   // By Endpoint and dictionary index.
   std::array<std::vector<uint64_t>, 2> address_hashes_;
-  std::map<Field, std::vector<uint64_t>> route_values_;  // By dictionary index.
+  std::map<Field, RouteCache> route_caches_;
 };
 
 }  // namespace flowstitch::collector
