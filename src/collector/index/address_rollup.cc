@@ -31,9 +31,20 @@ struct AddressEntryHead {
 // several. One takes about 12 bytes for IPv4.
 using AddressPartitions = std::array<std::array<std::string, kAddressPartitionCount>, 2>;
 
+// Those of one stripe. Entries are written in place, because copying one would stall on its bytes.
+struct AddressBuffer {
+  std::string bytes;
+  size_t size = 0;
+};
+using AddressBuffers = std::array<std::array<AddressBuffer, kAddressPartitionCount>, 2>;
+
 void append_address_entry(const NumericAddress& address, uint64_t bucket, const GroupTotals& totals,
-                          std::string& output) {
-  std::array<char, sizeof(AddressEntryHead) + sizeof(IpAddress) + 3 * kMaxVarintSize> buffer;
+                          AddressBuffer& output) {
+  constexpr size_t kMaxEntrySize =
+      sizeof(AddressEntryHead) + sizeof(IpAddress) + 3 * kMaxVarintSize;
+  if (output.bytes.size() < output.size + kMaxEntrySize)
+    output.bytes.resize(2 * output.size + kMaxEntrySize);
+  char* const buffer = &output.bytes[output.size];
   const IpAddress bytes = address.get_bytes();
   std::memcpy(&buffer[sizeof(AddressEntryHead)], bytes.data(), sizeof bytes);
   char* const value = &buffer[sizeof(AddressEntryHead) + (address.ip_version == 4 ? 4 : 16)];
@@ -43,15 +54,15 @@ void append_address_entry(const NumericAddress& address, uint64_t bucket, const 
   const AddressEntryHead head{static_cast<uint8_t>(bucket % kPartitionBucketCount),
                               static_cast<uint8_t>(address.ip_version),
                               static_cast<uint8_t>(end - value)};
-  std::memcpy(buffer.data(), &head, sizeof head);
-  output.append(buffer.data(), end - buffer.data());
+  std::memcpy(buffer, &head, sizeof head);
+  output.size += end - buffer;
 }
 
 // Appends the totals of the leading addresses of a stripe. The two orders together have each
 // endpoint of each flow once. `is_epoch_taken` is empty if all epochs are.
 void sum_leading_addresses(const Run& run, RunOrder order, const StripeEntry& entry,
                            std::span<const uint8_t> is_epoch_taken, BlockDecoder& decoder,
-                           AddressPartitions& partitions) {
+                           AddressBuffers& partitions) {
   using enum ColumnGroup;
   StripeReader stripe(run.get_file(), order, entry);
   stripe.load_groups(stripe.list_blocks(), get_group_bit(kTcpFlags) - 1);
@@ -177,13 +188,13 @@ void write_address_tables(AddressPartitions& partitions, const RunWriterOptions&
 }
 
 // Returns the number of bytes, and leaves `added` empty.
-size_t move_address_entries(AddressPartitions& added, AddressPartitions& partitions) {
+size_t move_address_entries(AddressBuffers& added, AddressPartitions& partitions) {
   size_t byte_count = 0;
   for (size_t endpoint = 0; endpoint < added.size(); ++endpoint) {
     for (size_t index = 0; index < kAddressPartitionCount; ++index) {
-      byte_count += added[endpoint][index].size();
-      partitions[endpoint][index] += added[endpoint][index];
-      added[endpoint][index].clear();
+      AddressBuffer& buffer = added[endpoint][index];
+      byte_count += buffer.size;
+      partitions[endpoint][index].append(buffer.bytes.data(), std::exchange(buffer.size, 0));
     }
   }
   return byte_count;
@@ -219,7 +230,7 @@ void write_address_rollup(std::span<const RunInput> runs, const IndexMetadata& m
     unlink(part_path.c_str());
   };
   const size_t thread_count = options.threads.thread_count;
-  std::vector<AddressPartitions> stripe_entries(thread_count);
+  std::vector<AddressBuffers> stripe_entries(thread_count);
   for (const RunInput& input : runs) {
     const Run& run = *input.run;
     const std::vector<uint8_t> is_epoch_taken = input.epochs.size() < run.get_epochs().size()
@@ -237,7 +248,7 @@ void write_address_rollup(std::span<const RunInput> runs, const IndexMetadata& m
           sum_leading_addresses(run, order, stripes[first + index], is_epoch_taken, *decoder,
                                 stripe_entries[index]);
         });
-        for (AddressPartitions& added : std::span(stripe_entries).first(count)) {
+        for (AddressBuffers& added : std::span(stripe_entries).first(count)) {
           if (2 * byte_count > options.memory_bytes) write_part();
           byte_count += move_address_entries(added, partitions);
         }

@@ -25,32 +25,39 @@ size_t count_trailing_zero_bytes(const SortKey& key) {
                          : 16 + std::countr_zero(key.high) / 8;
 }
 
-// Omits the first bytes that `key` shares with `previous`, and the zeros at its end.
-void append_entry_head(const SortKey& key, const SortKey& previous, size_t value_size,
-                       std::string& output) {
+constexpr size_t kMaxEntryHeadSize = 2 + sizeof(SortKey) + kMaxVarintSize;
+
+// Omits the first bytes that `key` shares with `previous`, and the zeros at its end. It shifts them
+// out in registers, because an unaligned load of bytes that were just stored would stall.
+char* write_sort_key(const SortKey& key, const SortKey& previous, char* output) {
   const size_t end = sizeof key - count_trailing_zero_bytes(key);
   const size_t begin = std::min(
       end, count_leading_zero_bytes(
                {key.high ^ previous.high, key.middle ^ previous.middle, key.low ^ previous.low}));
-  // The two positions replace the bytes before `begin`, and the size those from `end` on.
-  std::array<char, 2 + sizeof key + kMaxVarintSize> buffer;
-  const SortKey stored = swap_key_bytes(key);
-  std::memcpy(&buffer[2], &stored, sizeof stored);
-  buffer[begin] = static_cast<char>(begin);
-  buffer[begin + 1] = static_cast<char>(end);
-  output.append(&buffer[begin], write_varint(value_size, &buffer[2 + end]) - &buffer[begin]);
+  *output++ = static_cast<char>(begin);
+  *output++ = static_cast<char>(end);
+  const std::array<uint64_t, 7> words = {key.high, key.middle, key.low};
+  for (size_t index = 0; index < 3; ++index) {
+    const __uint128_t pair =
+        __uint128_t{words[begin / 8 + index]} << 64 | words[begin / 8 + index + 1];
+    const uint64_t word = htobe64(static_cast<uint64_t>(pair << begin % 8 * 8 >> 64));
+    std::memcpy(output + index * sizeof word, &word, sizeof word);
+  }
+  return output + (end - begin);
 }
 
 }  // namespace
 
 void SortedFileWriter::add_to_level(size_t level, const SortKey& key, std::string_view value) {
-  if (level == blocks_.size()) blocks_.emplace_back();
-  OpenBlock& block = blocks_[level];
-  if (!block.bytes.empty() && block.bytes.size() + value.size() > kTargetBlockBytes)
-    end_block(level);
-  append_entry_head(key, block.bytes.empty() ? SortKey() : block.last_key, value.size(),
-                    block.bytes);
-  block.bytes += value;
+  if (level > 0 && level == blocks_.size()) blocks_.emplace_back();
+  OpenBlock& block = level == 0 ? blocks_.front() : blocks_[level];
+  if (block.size > 0 && block.size + value.size() > kTargetBlockBytes) end_block(level);
+  if (const size_t size = block.size + kMaxEntryHeadSize + value.size(); block.buffer.size() < size)
+    block.buffer.resize(2 * size);
+  char* const begin = block.buffer.data();
+  char* next =
+      write_sort_key(key, block.size == 0 ? SortKey() : block.last_key, begin + block.size);
+  block.size = std::ranges::copy(value, write_varint(value.size(), next)).out - begin;
   block.last_key = key;
 }
 
@@ -58,10 +65,10 @@ void SortedFileWriter::end_block(size_t level) {
   OpenBlock& block = blocks_[level];
   std::string location;
   append_varint(file_.get_size() + output_.size(), location);
-  append_varint(block.bytes.size(), location);
-  append_value(compute_checksum(block.bytes), location);
-  output_ += block.bytes;
-  block.bytes.clear();
+  append_varint(block.size, location);
+  append_value(compute_checksum(block.get_bytes()), location);
+  output_ += block.get_bytes();
+  block.size = 0;
   if (output_.size() >= kOutputBufferBytes) flush_output();
   add_to_level(level + 1, block.last_key, location);
 }
@@ -74,7 +81,7 @@ void SortedFileWriter::flush_output() {
 void SortedFileWriter::finish_file(std::string_view metadata) {
   end_block(0);  // So the root is never a leaf.
   for (size_t level = 1; level + 1 < blocks_.size(); ++level) end_block(level);
-  std::string tail = blocks_.back().bytes;
+  std::string tail(blocks_.back().get_bytes());
   const SortedFileTrailer trailer{.root_level = static_cast<uint16_t>(blocks_.size() - 1),
                                   .root_size = static_cast<uint32_t>(tail.size()),
                                   .metadata_size = static_cast<uint32_t>(metadata.size())};

@@ -22,7 +22,10 @@ class SortedFileWriter {
 
  private:
   struct OpenBlock {
-    std::string bytes;
+    std::string_view get_bytes() const { return {buffer.data(), size}; }
+
+    std::string buffer;
+    size_t size = 0;
     SortKey last_key;
   };
 

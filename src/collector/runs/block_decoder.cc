@@ -12,7 +12,7 @@ namespace {
 
 // The conditions of a block's rows are unpredictable, so these two functions avoid branches.
 uint64_t select_value(bool condition, uint64_t if_true, uint64_t if_false) {
-  return if_false ^ ((if_true ^ if_false) & -uint64_t{condition});
+  return if_false ^ ((if_true ^ if_false) & make_opaque_mask(condition));
 }
 
 // The next value, which is consumed if `condition` holds and is otherwise meaningless.
@@ -23,7 +23,7 @@ uint64_t take_value_if(bool condition, const uint64_t*& sequence) {
 }
 
 RouterId decode_hop(uint64_t code, RouterId router) {
-  return select_value(code < 2, kNoRouter - code, router + decode_zigzag(code - 2));
+  return code < 2 ? kNoRouter - code : router + decode_zigzag(code - 2);
 }
 
 }  // namespace
@@ -147,43 +147,65 @@ void BlockDecoder::read_epochs(ByteCursor& cursor) {
 }
 
 void BlockDecoder::read_counters(ByteCursor& cursor) {
-  auto sequences = read_sequences<4>(cursor);
+  const uint32_t row_count = get_row_count();
+  decode_integers(cursor, {columns_.packets.data(), row_count});
+  auto [singles, small_quotients, large_quotients] = read_sequences<3>(cursor);
   BitReader remainders(cursor);
-  for (uint32_t row = 0, row_count = get_row_count(); row < row_count; ++row) {
-    const uint64_t packets = sequences_[0][row];
-    const uint64_t divisor = get_byte_divisor(packets);
-    columns_.packets[row] = packets;
-    columns_.bytes[row] = *sequences[1 + classify_packets(packets)]++ * divisor +
-                          remainders.read_bits(get_remainder_width(divisor));
+  std::array<uint16_t, kRunBlockRowCount> divided_rows;
+  size_t divided_count = 0;
+  for (uint32_t row = 0; row < row_count; ++row) {
+    const bool is_single = classify_packets(columns_.packets[row]) == 0;
+    columns_.bytes[row] = take_value_if(is_single, singles);
+    divided_rows[divided_count] = row;
+    divided_count += !is_single;
+  }
+  for (const size_t row : std::span(divided_rows).first(divided_count)) {
+    const uint64_t divisor = get_byte_divisor(columns_.packets[row]);
+    const bool is_small = classify_packets(columns_.packets[row]) == 1;
+    const uint64_t quotient = select_value(is_small, take_value_if(is_small, small_quotients),
+                                           take_value_if(!is_small, large_quotients));
+    columns_.bytes[row] = quotient * divisor + remainders.read_bits(get_remainder_width(divisor));
   }
 }
 
 void BlockDecoder::read_tcp_flags(ByteCursor& cursor) {
   decode_groups(ColumnGroup::kRowTypes, ColumnGroup::kCounters);
-  auto sequences = read_sequences<3>(cursor);
+  auto [singles, others, absent] = read_sequences<3>(cursor);
   uint64_t flags = 0;
   for (uint32_t row = 0, row_count = get_row_count(); row < row_count; ++row) {
     const bool has_no_flags = (get_key_change(columns_.types[row]) < kNewTransport) & (flags == 0);
-    flags = *sequences[select_value(has_no_flags, 2, columns_.packets[row] > 1)]++;
+    const bool is_single = columns_.packets[row] <= 1;
+    flags = select_value(has_no_flags, take_value_if(has_no_flags, absent),
+                         select_value(is_single, take_value_if(!has_no_flags & is_single, singles),
+                                      take_value_if(!has_no_flags & !is_single, others)));
     columns_.tcp_flags[row] = flags;
   }
 }
 
 void BlockDecoder::read_times(ByteCursor& cursor) {
   decode_groups(ColumnGroup::kEpochs, ColumnGroup::kCounters);
-  auto sequences = read_sequences<5>(cursor);
-  const EpochScale scale = scale_;
+  auto [delays, first_offsets, later_offsets, single_durations, durations] =
+      read_sequences<5>(cursor);
+  const uint32_t row_count = get_row_count();
+  const uint64_t start_us = scale_.get_start_us(0) ^ uint64_t { 1 } << 63;
+  const uint64_t epoch_us = scale_.epoch_us;
   uint64_t first_us = 0;
-  for (uint32_t row = 0, row_count = get_row_count(); row < row_count; ++row) {
+  for (uint32_t row = 0; row < row_count; ++row) {
     const KeyChange change = get_key_change(columns_.types[row]);
-    const uint64_t code = take_value_if(change == kSameEpoch, sequences[0]);
+    const uint64_t code = take_value_if(change == kSameEpoch, delays);
     const bool is_delay = (change == kSameEpoch) & (code != 0);
-    const uint64_t offset_us =
-        take_value_if(!is_delay, sequences[1 + (change < kNewTransport)]) ^ uint64_t { 1 } << 63;
-    first_us = select_value(is_delay, first_us + code - 1,
-                            scale.get_start_us(columns_.epoch_offsets[row]) + offset_us);
-    columns_.first_us[row] = first_us;
-    columns_.last_us[row] = first_us + *sequences[3 + (columns_.packets[row] > 1)]++;
+    const bool is_first = change >= kNewTransport;
+    const uint64_t offset_us = select_value(is_first, take_value_if(is_first, first_offsets),
+                                            take_value_if(!is_first & !is_delay, later_offsets));
+    columns_.first_us[row] = first_us =
+        select_value(is_delay, first_us + code - 1,
+                     start_us + columns_.epoch_offsets[row] * epoch_us + offset_us);
+  }
+  for (uint32_t row = 0; row < row_count; ++row) {
+    const bool is_single = columns_.packets[row] <= 1;
+    columns_.last_us[row] =
+        columns_.first_us[row] + select_value(is_single, take_value_if(is_single, single_durations),
+                                              take_value_if(!is_single, durations));
   }
 }
 

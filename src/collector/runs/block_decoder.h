@@ -11,9 +11,6 @@ namespace flowstitch::collector {
 
 // The decoded values of a block, by row unless stated otherwise.
 struct BlockColumns {
-  template <typename Value>
-  using Values = std::array<Value, kRunBlockRowCount>;
-
   Counters get_counters(uint32_t row) const {
     return {packets[row], bytes[row], static_cast<int64_t>(first_us[row]),
             static_cast<int64_t>(last_us[row])};
@@ -29,27 +26,27 @@ struct BlockColumns {
   // The distinct leading addresses, and from kRunBlockRowCount on the peer of each pair.
   std::array<NumericAddress, 2 * kRunBlockRowCount> addresses;
   uint32_t leading_count = 0;
-  Values<uint16_t> server_ports;  // Distinct and ascending.
+  BlockValues<uint16_t> server_ports;  // Distinct and ascending.
   uint32_t server_port_count = 0;
 
-  Values<uint8_t> types;
+  BlockValues<uint8_t> types;
   // Both are indexes into `addresses`, and belong to ColumnGroup::kRowTypes.
-  Values<uint16_t> leading_indexes;
-  Values<uint16_t> peer_indexes;
-  Values<uint64_t> transports;
-  Values<uint16_t> epoch_offsets;
-  Values<uint64_t> packets;
-  Values<uint64_t> bytes;
-  Values<uint8_t> tcp_flags;
-  Values<uint64_t> first_us;
-  Values<uint64_t> last_us;
-  Values<Context> contexts;
-  Values<uint32_t> versions;
-  Values<RecordStatus> statuses;
-  Values<uint16_t> merge_indexes;
+  BlockValues<uint16_t> leading_indexes;
+  BlockValues<uint16_t> peer_indexes;
+  BlockValues<uint64_t> transports;
+  BlockValues<uint16_t> epoch_offsets;
+  BlockValues<uint64_t> packets;
+  BlockValues<uint64_t> bytes;
+  BlockValues<uint8_t> tcp_flags;
+  BlockValues<uint64_t> first_us;
+  BlockValues<uint64_t> last_us;
+  BlockValues<Context> contexts;
+  BlockValues<uint32_t> versions;
+  BlockValues<RecordStatus> statuses;
+  BlockValues<uint16_t> merge_indexes;
   std::vector<MergeValues> merge_values;  // The first is all zero.
-  Values<uint32_t> ttls;
-  Values<uint32_t> batch_ordinals;
+  BlockValues<uint32_t> ttls;
+  BlockValues<uint32_t> batch_ordinals;
   std::array<uint32_t, kRunBlockRowCount + 1> part_offsets;
   std::vector<RecordPart> parts;
 };
@@ -82,7 +79,7 @@ class BlockDecoder {
   const BlockColumns& decode_rows();
 
  private:
-  using Sequence = std::array<uint64_t, kRunBlockRowCount + 1>;
+  using Sequence = BlockValues<uint64_t>;
 
   void decode_group(ColumnGroup group);
   template <auto kReader>

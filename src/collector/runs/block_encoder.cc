@@ -320,9 +320,6 @@ class BlockEncoder {
   }
 
  private:
-  // The padding keeps equal positions of different sequences in different cache sets.
-  using Sequence = std::array<uint64_t, kRunBlockRowCount + 72>;
-
   uint64_t get_low_mask() const { return rows_.ip_version == 6 ? UINT64_MAX : 0; }
   std::span<const uint16_t> get_new_peer_rows() const {
     return {new_peer_rows_.data(), new_peer_count_};
@@ -358,7 +355,7 @@ class BlockEncoder {
   std::array<uint16_t, kRunBlockRowCount> new_transport_rows_;
   size_t new_peer_count_ = 0;
   size_t new_transport_count_ = 0;
-  std::array<Sequence, 5> sequences_;
+  std::array<BlockValues<uint64_t>, 5> sequences_;
 };
 
 }  // namespace

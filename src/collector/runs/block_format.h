@@ -13,6 +13,10 @@ inline constexpr uint32_t kRunBlockRowCount = 2048;
 inline constexpr uint32_t kStripeBlockCount = 64;
 inline constexpr uint32_t kStripeRowCount = kStripeBlockCount * kRunBlockRowCount;
 
+// A value per row of a block. The padding keeps a row's values in different cache sets.
+template <typename Value>
+using BlockValues = std::array<Value, kRunBlockRowCount + 192 / sizeof(Value)>;
+
 // The parts of a block that are decoded separately, in stored order.
 enum class ColumnGroup : uint8_t {
   kLeadingAddresses,  // The distinct ones.

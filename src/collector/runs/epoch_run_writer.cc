@@ -157,7 +157,7 @@ class EpochSorter {
         const Key* const middle = &splitters[count / 2 - 1];
 #pragma GCC unroll 8
         for (size_t lane = 0; lane < kSearchWidth; ++lane)
-          partitions[lane] += count / 2 & (size_t{keys[lane] < middle[partitions[lane]]} - 1);
+          partitions[lane] += count / 2 & ~make_opaque_mask(keys[lane] < middle[partitions[lane]]);
       }
       for (size_t lane = 0; lane < std::min(kSearchWidth, rows.size() - first); ++lane) {
         group.partitions[first + lane] = partitions[lane];

@@ -90,12 +90,6 @@ class RowSorter {
     if (output != output_end) std::copy(right, right_end, std::copy(left, left_end, output));
   }
 
-  // All bits are `condition`. The compiler cannot turn its uses into branches.
-  static uintptr_t make_opaque_mask(bool condition) {
-    uintptr_t mask = -uintptr_t{condition};
-    asm("" : "+r"(mask));
-    return mask;
-  }
   static uintptr_t count_bytes(const Entry* from, const Entry* to) {
     return reinterpret_cast<const char*>(to) - reinterpret_cast<const char*>(from);
   }

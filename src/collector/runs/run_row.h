@@ -139,6 +139,13 @@ struct RowValues {
   }
 };
 
+// All bits are `condition`. The compiler cannot turn its uses into unpredictable branches.
+inline uint64_t make_opaque_mask(bool condition) {
+  uint64_t mask = -uint64_t{condition};
+  asm("" : "+r"(mask));
+  return mask;
+}
+
 // The last word of a sort key. Rows with equal keys keep the order of their batches.
 inline uint64_t pack_last_key_word(uint64_t transport, uint64_t epoch_offset, bool is_reply) {
   return transport << 17 | epoch_offset << 1 | is_reply;
