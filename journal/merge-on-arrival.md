@@ -89,7 +89,13 @@ count. Next to a run with other bounds, a packet could count in both epochs: on 
 |---|---|
 | A merge reads the previous epoch's bounds from its saved run | Not enough. A peer can save that run afterwards, and an unsaved hour can precede a saved one. Each derived file would have to name both bounds, and each request compare them with the runs. |
 | Eligibility uses fixed bounds | It changes the rows of release 0.6.0 for other settings than the defaults, and loses scrubbed traffic where paths are slower. |
-| The bounds are a saved object of each epoch, so that digests name them | The way to rebuild nothing, and the only cure for [bills](bugs/1140-bill-across-changed-bounds.md). Not built: it needs a new kind of object, a rule for epochs without one, and changes to all derived files. |
-| A saved run answers only under the current bounds and merge rules | Chosen. As in 0.6.0, a change rebuilds everything, and thereby corrects counts that too small a bound had made too high. |
+| The bounds are a saved object of each epoch, so that digests name them | Not built. It needs a new kind of object, which 0.6.0 refuses, and its write would change each epoch's digest during the close. |
+| One saved schedule of changes | Not built. No digest covers it, so a replica could miss a change. |
+| **Routers state their bounds in their manifests** | Chosen. Digests cover them, and 0.6.0 ignores the field. It cures [bills](bugs/1140-bill-across-changed-bounds.md). |
+| A saved run answers only under the current bounds and merge rules | Kept for epochs that state no bounds. As in 0.6.0, a change rebuilds them. |
 
 The rewritten run lists the same batches as its predecessor, so it supersedes that by its number of current epochs.
+
+Next to an epoch with other bounds, a merge could repeat that epoch's choice with a second prover. It treats all of its parts as eligible instead, which can lose the first parts of flows with several TTLs at one boundary per change.
+A file names no bounds if all its epochs and their predecessors state theirs. Reports, `traffic.rollup` and `route.rollup` still follow the collector's settings, and are derived again from manifests.
+Raising a bound that was too small no longer corrects the earlier epochs.

@@ -124,5 +124,5 @@ Neither was timed by itself. The first step of `bench/collector/compaction/run` 
 
 - `ingress_routers` still opens each epoch whose routing history is incomplete, or whose traffic no report has confirmed: 0.9 ms each, and more without any history.
 - A scan of one compacted epoch without an address, port or size reads its whole hour.
-- The distinct values of one group must fit 512 MiB, which is about 29 million. The benchmark's largest scanner would pass that after 8 days.
+- [run-writer.md](run-writer.md) continues with the cost of writing, and with the distinct values of one group.
 - The order by client is larger than that by server although it has fewer columns. A dictionary of busy servers per run should save about 0.4 bytes.

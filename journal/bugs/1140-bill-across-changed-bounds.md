@@ -2,10 +2,10 @@
 
 **Symptom:** A customer with 1,020 bytes is billed 1,030, after `path_delay_ms` rises from 150 to 400 between two epochs.
 
-**Cause:** Saved totals keep the result of the former bounds, and the next epoch's merge assumes the new ones for both epochs.
-It concerns one boundary per change, and only the first parts of flows that are recorded with several TTLs there.
+**Cause:** Saved totals keep the result of the former bounds, and the next epoch's merge assumed the new ones for both epochs.
 
-**Still open:** Computing the retained epochs' totals again would move that boundary to the oldest of them, because totals outlive flows.
-The bounds must [belong to their epoch](../merge-on-arrival.md#settings-that-belong-to-their-epoch).
+**Fix:** Routers state their bounds in their manifests, so the bounds [belong to their epoch](../merge-on-arrival.md#settings-that-belong-to-their-epoch).
 
-**Test:** `BillingTest.BillsNoPacketTwiceAcrossAChangeOfThePathDelay` expects the failure.
+**Still open:** Routers of release 0.6.0 state none, so a change before their upgrade has the former effect.
+
+**Tests:** `ChangedBoundsTest`, of which `BillsNoPacketTwiceIfTheRoutersStateNoBounds` expects the failure, and `RandomMergeTest.EpochsKeepTheirStatedBoundsAndCountNoPacketTwice`.

@@ -2,5 +2,5 @@
 
 - **How it shows:** An export, or a query without an address, port or size filter, costs as much for one compacted epoch as for all 60. The answer is right.
 - **Cause:** A run is sorted by address, so every block has rows of all epochs.
-- **Not tried:** An export of consecutive epochs could share one scan, as billing does. That does not help a single epoch.
+- **Partly fixed:** Requests for consecutive epochs [share a scan](../run-writer.md#what-stands-in-the-way). That does not help a single epoch.
 - **Test:** `RunTest.AScanOfOneEpochReadsOnlyItsShareOfTheRun` is expected to fail.

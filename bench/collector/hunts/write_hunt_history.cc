@@ -256,7 +256,7 @@ class HistoryWriter {
     rows.description.identity = identity;
     std::string bytes;
     measure_step("epoch_run", 1, [&] {
-      write_epoch_run(rows, {.memory_bytes = size_t{1} << 30},
+      write_epoch_run(rows, {.memory_bytes = get_default_run_options().memory_bytes},
                       [&](std::string_view pages) { bytes += pages; });
     });
     bytes.shrink_to_fit();

@@ -1,0 +1,79 @@
+# Writing runs in half the time
+
+## Problem
+
+A replica spent 4.2 to 4.9 CPU µs per flow on merges, runs, rollups and verification. The next target has 75 million flows per minute and shard, so four cores allow 2.4 µs if the close pauses them for a quarter
+of the time. The profile was flat, and earlier tuning had gained 5%.
+
+| Per flow, from its batch to its saved hour | Before | Now |
+|---|--:|--:|
+| Decodes of the batch, besides the merge's keys and the flow rollup | 5, and 2 of its keys | 1 |
+| Sorts, in memory of any size | 4 | 2, in the cache |
+| Merges of sorted rows | 0 | 2 |
+| Bytes of a row while it is sorted | 112 + 24 | 48 or 72, + 10 |
+| Conversions between columns and row structs | 13 | 7 |
+| Encodes and full decodes of a block | 4 and 4 | 4 and 4 |
+
+## The limit
+
+Hunts need each epoch in both orders at once, and 4.5 billion rows need a second pass, so two levels of two orders remain. A flow has about 12 values that are not constant in each order. At 2.1 GHz, by estimate:
+
+| Work | Cycles | ns |
+|---|--:|--:|
+| Unpacking the batch once for the run and once for the rollup, 20 values at 3 cycles, and two hashes | 170 | 80 |
+| 2 × 25 comparisons for the epoch and 2 × 6 for the hour, at 3 cycles | 190 | 90 |
+| 8 passes between rows and sequences, 12 values at 2 cycles | 190 | 90 |
+| 48 entropy-coded values at 5 cycles, and 48 packed ones at 1 | 290 | 140 |
+| 450 bytes through memory at 10 GB/s, and 120 through the page cache at 3 | | 85 |
+| Totals by address, port and context | 120 | 60 |
+| Sum | | 545 |
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| No runs of epochs | Not built. Hunts in the current hour would scan batches, and the hour still needs a distribution pass. |
+| Plain columns for the runs of epochs | Not built. It should save 0.15 µs, but takes 62 instead of 37 bytes and a second decoder. |
+| Highway's vector sort and 16 rANS lanes | Not built. The states would cost 0.8 bytes per flow, and it needs another library. |
+| **The same format, with fewer and narrower passes** | Chosen. |
+
+## Steps
+
+CPU ns per flow of `write_hunt_history`, 12 to 24 million rows, on a Xeon at a load of 20 to 40. Runs of equal code differ by up to a fifth.
+
+| Change | Epoch run | Hour run | Verification |
+|---|--:|--:|--:|
+| Before, at a load of 3 | 1,570 | 1,240 | 470 |
+| One decode into narrow rows, a stripe sorted by the thread that encodes it, an hour merged, columns hashed | 780 | 800 | 270 |
+| Packed values in four lanes, vectorized bounds, and a function per column group instead of one flattened one | 610 | 610 | 280 |
+| Masks instead of branches in the sort; four rANS states of 32 bits; votes on every third value | 570 | 600 | 340 |
+| Two states of 64 bits that exchange a word once per three bins | 570 | 525 | 265 |
+
+- **GCC turned the sort's selections into branches.** An empty `asm` on the mask took the sort from 213 to 125 ns.
+- **Four states were slower than two,** 215 against 139 ns for all decoding. GCC vectorized them, and without that it spilled them. With busy hyperthreads the number of instructions matters, not the latency.
+  A state stays below 2^63 after three bins exactly if it was below 2^33 times the product of their weights, so one test serves three. That took decoding to 116 ns and encoding from 200 to 145.
+- **The states and the sparser votes cost 0.15 bytes per flow.** The goal of a few percent fewer bytes is missed.
+- **The verification decoded every batch again.** The run now lists the checksum of the batch whose records the writer hashed, and only other bytes are decoded. The synced file is still decoded whole.
+- **The address rollup** keeps 12 instead of 72 bytes per entry, in 256 partitions, and merges the sorted sequences of a bucket. On small inputs it was no faster, because its entries were assembled in a buffer
+  and copied, which stalls on the stores: 97 ns in one function. They are now written in place.
+- Padding the columns against conflicts in the cache sets, and selections instead of indexed pointers in the decoder, gained nothing that the noise would show.
+
+## Memory and disk
+
+An epoch of 75 million records, a fifth of them IPv6, needs 3.5 GB, because the IP versions are sorted one after the other. A replica with 32 GB allows 4 GiB. With less, each pass decodes all batches again, for about 0.1 µs.
+Rows with parts or with merge results take 120 further bytes, which are not counted. An hour takes 1 GB on four threads, whatever its size, and the address rollup writes parts beyond 2 GiB.
+At the next target, the epochs' runs take 166 GB until the hour's 100 GB are written, beside up to three hours of batches.
+
+## What stands in the way
+
+- No function has more than a tenth of the time. Entropy coding takes 0.3 µs, sorting and distributing 0.25, and the passes between rows and sequences 0.7, at about 25 cycles per row and column group. Those would need AVX-512's compress and expand.
+- The address rollups decode three column groups of both runs again, for about 0.1 µs. The writer has those columns.
+- One worker writes epochs and hours. At the next target an hour takes about 15 minutes, in which the newest epochs have no runs, and hunts scan their batches.
+- **A late record in a compacted hour** still scans the hour, restores three epochs and writes two runs. Its keys could be looked up instead, but an overlay names rows by their position in a batch, and
+  searches, rollups, totals and bills would each need to subtract the replaced flows.
+- **An export** shares a scan from its third epoch on, among as many epochs as fit in a sixteenth of the memory: 6 at Suvara's size, and only one at the design target. Sharing there needs a file.
+
+## Distinct values
+
+One group's values had to fit in 512 MiB, at 9 to 18 bytes each. Passes over ranges of the values would suit every type, but each is another scan, and shards would need another parameter.
+A range of 4,096 values now becomes a bitmap once it has 64, so a scanned /8 takes 2 MB. IPv6 addresses, and IPv4 targets that are sparser, keep the limit.
