@@ -128,9 +128,12 @@ class PackagedCluster(LiveCluster):
         poll_until(lambda: f"capturing on interface {interface}\n" in self.read_router_log(router))
 
     def add_link_across_ring(self):
-        """Only its ends route over it, because IS-IS loops while transit routers turn around."""
+        """The link first has a prohibitive metric, so that the result does not depend on timing.
+
+        Then only its ends route over it, because IS-IS loops while transit routers turn around.
+        """
         network, routers = self.network, self.first_router + self.last_router
-        segment = self.make_segment(routers, len(network.routers) // 2 * RING_COST - 5)
+        segment = self.make_segment(routers, 10_000)
         network.create_segment(len(network.segments), segment)
         network.segments.append(segment)
         for router in routers:
@@ -140,6 +143,11 @@ class PackagedCluster(LiveCluster):
                 router, "configure terminal", *lines[lines.index(f"interface to-{routers}") :]
             )
         network.enable_segment(segment)
+        poll_until(lambda: "cause topology" in (self.directory / "controller-0/log").read_text())
+        self.wait_for_epochs(self.get_current_epoch())
+        metric = f"isis metric {len(network.routers) // 2 * RING_COST - 5}"
+        for router in routers:
+            network.run_vtysh(router, "configure terminal", f"interface to-{routers}", metric)
 
     def run_ip_batch(self, host, lines):
         command = self.network.wrap_command(host, "ip", "-batch", "-")

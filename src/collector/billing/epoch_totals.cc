@@ -1,6 +1,7 @@
 #include "collector/billing/epoch_totals.h"
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <xxhash.h>
 
 #include <algorithm>
@@ -27,6 +28,30 @@ const PortCount* find_port_count(std::span<const RouterCounters> routers, const 
 uint32_t compute_customer_check(const AccountTable& table, AccountId account) {
   const std::string& name = table.get_registry().get_accounts()[account].customer;
   return static_cast<uint32_t>(XXH3_64bits(name.data(), name.size())) | 1;
+}
+
+using KeyedPortTotals =
+    absl::flat_hash_map<uint64_t, absl::InlinedVector<const pb::PortTotals*, 1>>;
+
+// For totals without a customer check. Their entries are in the order of the accounts, which
+// decides among equal keys unless an entry is absent.
+std::vector<std::pair<AccountId, const pb::PortTotals*>> match_unchecked_ports(
+    const KeyedPortTotals& ports, const AccountTable& table) {
+  if (ports.empty()) return {};
+  absl::flat_hash_map<uint64_t, absl::InlinedVector<AccountId, 1>> accounts_by_key;
+  const std::span<const Account> accounts = table.get_registry().get_accounts();
+  for (auto id = static_cast<AccountId>(accounts.size());
+       id > 0 && accounts[id - 1].basis == Basis::kPort; --id) {
+    if (table.has_resources(id - 1)) accounts_by_key[table.get_key(id - 1)].push_back(id - 1);
+  }
+  std::vector<std::pair<AccountId, const pb::PortTotals*>> matches;
+  for (const auto& [key, entries] : ports) {
+    const auto& descending_ids = accounts_by_key[key];
+    if (descending_ids.size() != entries.size()) continue;
+    for (size_t index = 0; index < entries.size(); ++index)
+      matches.emplace_back(descending_ids[entries.size() - 1 - index], entries[index]);
+  }
+  return matches;
 }
 
 // Empty if no manifest lists any of the ports.
@@ -172,7 +197,7 @@ void add_port_totals(std::span<const RouterCounters> routers, const AccountTable
 // The position of each key in the totals.
 struct TotalsReader::Index {
   absl::flat_hash_map<uint64_t, int> prefix_positions;
-  // By key and customer check. Null if several entries have them.
+  // By key and customer check.
   absl::flat_hash_map<std::pair<uint64_t, uint32_t>, const pb::PortTotals*> ports;
 };
 
@@ -231,11 +256,16 @@ void TotalsReader::set_totals(const pb::EpochTotals* totals, int64_t start_us) {
   for (int position = 0; position < keys.size(); ++position) {
     index_->prefix_positions[keys[position]] = position;
   }
+  KeyedPortTotals unchecked_ports;
   for (const pb::PortTotals& port : totals->ports()) {
-    const auto [entry, is_new] =
-        index_->ports.try_emplace({port.account_key(), port.customer_check()}, &port);
-    if (!is_new) entry->second = nullptr;
+    if (port.customer_check() == 0) {
+      unchecked_ports[port.account_key()].push_back(&port);
+    } else {
+      index_->ports[{port.account_key(), port.customer_check()}] = &port;
+    }
   }
+  for (const auto& [account, port] : match_unchecked_ports(unchecked_ports, table_))
+    index_->ports[{port->account_key(), compute_customer_check(table_, account)}] = port;
 
   if (is_dense || totals->prefix_digest() == table_.get_digest(Basis::kPrefix)) return;
   if (RegistryVersion version = get_registry_version(*totals);
@@ -284,9 +314,8 @@ std::optional<AccountBytes> TotalsReader::find_sparse_bytes(uint64_t key) const 
 }
 
 const pb::PortTotals* TotalsReader::find_port_totals(AccountId account) const {
-  const uint64_t key = table_.get_key(account);
-  auto entry = index_->ports.find({key, compute_customer_check(table_, account)});
-  if (entry == index_->ports.end()) entry = index_->ports.find({key, 0});
+  const auto entry =
+      index_->ports.find({table_.get_key(account), compute_customer_check(table_, account)});
   return entry == index_->ports.end() ? nullptr : entry->second;
 }
 
