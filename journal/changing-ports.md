@@ -29,6 +29,9 @@ A scan that a notification causes still lists the interfaces on the capture thre
 
 Hundreds of new interfaces would overflow the default netlink buffer, which is a gap, so its limit is now 64 MiB. [Bug 1361](bugs/1361-counter-map-allocation.md) has the failed allocations.
 
+The packet path is unchanged. In three alternating runs of `bench/router/live_rate/run --threads 1 -- alternating-owned`, at a load of about 100, the process took 437 to 548 ns per packet
+before these changes, and 468 to 550 ns with them alone. The cost of `clsact` on the 13th interface was not measured again.
+
 ## When a change applies
 
 - **The kernel's counters** switch at once. Replacing a binding is atomic, so each frame counts for exactly one port. The added and the removed port are both stated as counted for the
@@ -49,7 +52,7 @@ An `unmapped_link` gap lowers no bound. As a capture drop it would have voided t
 
 ## The test at full size
 
-`ROUTER_COUNT=20 PORT_COUNT=500 pytest tests/cluster/test_igp_onboarding.py`, with `FLOWSTITCH_PACKAGE`, passes in 102 s. It runs the commands of the package's units, but not systemd, and
+`ROUTER_COUNT=20 PORT_COUNT=500 pytest tests/cluster/test_igp_onboarding.py`, with `FLOWSTITCH_PACKAGE`, passes in 113 s. It runs the commands of the package's units, but not systemd, and
 `init` opens the socket directly instead of through ssh. It found [bug 1360](bugs/1360-equal-account-keys.md) and [bug 1362](bugs/1362-new-link-is-unassigned.md).
 
 In its first run at that size, the new link had the ring's metric, and two neighboring transit routers reported an `overflow` gap of 434 packets each without a refused flow. That is the sign of a loop, which IS-IS
