@@ -1,4 +1,4 @@
-add_module(MODULES common/formats common/protocol PACKAGES absl_flat_hash_map)
+add_module(MODULES common/formats common/protocol PACKAGES absl_flat_hash_map libxxhash)
 target_compile_options(flowstitch_controller_planner PRIVATE -fopenmp-simd
                        $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-mpopcnt>)
 

@@ -1,14 +1,15 @@
 #include "controller/planner/path_tracer.h"
 
+#include <xxhash.h>
+
 #include <algorithm>
 
 namespace flowstitch::controller {
 namespace {
 
-// Sums of these values serve as digests of sets. A collision only prevents sharing.
-uint64_t scramble_number(uint64_t number) {
-  number = (number + 1) * 0x9E3779B97F4A7C15;
-  return (number ^ number >> 32) * 0xD6E8FEB86659FD93;
+absl::uint128 hash_node(PathNode node) {
+  const XXH128_hash_t hash = XXH3_128bits(&node, sizeof(node));
+  return absl::MakeUint128(hash.high64, hash.low64);
 }
 
 // The preorder of a tree of routes to one router, followed by the routers outside that tree.
@@ -63,38 +64,38 @@ PathGroup PathTracer::trace_paths(const ContextGraph& graph, std::vector<RouterI
 PathTracer::PathTracer(const ContextGraph& graph)
     : graph_(graph),
       ingress_arrivals_(graph.get_router_count()),
-      vertices_(graph.get_link_count() + graph.get_router_count()),
-      latest_targets_(graph.get_router_count(), kNoRouter),
-      node_ports_(graph.get_router_count()) {
+      vertices_(graph.get_link_count() + graph.get_router_count()) {
   group_.first_steps.resize(graph.get_router_count() + 1);
   group_.node_routers.resize(graph.get_router_count(), kNoRouter);
   group_.first_target_nodes.push_back(0);
+  for (const Link& link : graph.get_links()) link_targets_.push_back(link.target);
   for (const RouterId source : graph.get_endpoints().edge_routers) {
-    ingress_arrivals_[source] = {scramble_number(source), graph.get_ingress_vertex(source), 1};
+    ingress_arrivals_[source] = {hash_node(source), graph.get_ingress_vertex(source)};
     vertices_[graph.get_ingress_vertex(source)].node = source;
   }
 }
 
 void PathTracer::add_target(RouterId target) {
-  target_ = target;
   arrivals_ = ingress_arrivals_;
   const PathEndpoints& endpoints = graph_.get_endpoints();
   if (!std::ranges::binary_search(endpoints.local_routers, target)) arrivals_[target] = {};
-  for (const RouterId source : endpoints.edge_routers) latest_targets_[source] = target;
   const TargetRoutes& routes = graph_.get_routing().get_routes(target);
   const std::span<const RouterId> routers = routes.get_order();
   for (size_t rank = routers.size(); rank-- > 1;) {
     const RouterId router = routers[rank];
-    if (arrivals_[router].count == 0) continue;
+    if (arrivals_[router].first == kNoVertex) continue;
+    // Links and next hops both ascend. A scan avoids the cache misses of the graph's port table.
+    const VertexId first_vertex = graph_.first_links_[router];
+    VertexId vertex = first_vertex;
     for (const RouterId next_hop : routes.get_next_hops(router)) {
-      const uint32_t port = graph_.get_port(router, next_hop);
-      const VertexId vertex = graph_.first_links_[router] + port;
-      const PathNode node = find_node(router, port, vertex);
-      latest_targets_[node] = target;
-      group_.target_nodes.push_back(node);
+      while (link_targets_[vertex] != next_hop) ++vertex;
+      const uint32_t port = vertex - first_vertex;
+      VertexState& state = vertices_[vertex];
+      if (state.arrival_digest != arrivals_[router].digest) update_node(router, port, vertex);
+      group_.target_nodes.push_back(state.node);
       Arrivals& arrivals = arrivals_[next_hop];
-      vertices_[vertex].next_arrival = arrivals.first;
-      arrivals = {arrivals.digest + scramble_number(node), vertex, arrivals.count + 1};
+      state.next_arrival = arrivals.first;
+      arrivals = {arrivals.digest + state.node_hash, vertex};
     }
   }
   group_.egress_nodes.push_back(add_node(target, graph_.get_exit_port(target, kNoRouter)));
@@ -102,26 +103,15 @@ void PathTracer::add_target(RouterId target) {
   group_.first_target_nodes.push_back(group_.target_nodes.size());
 }
 
-PathNode PathTracer::find_node(RouterId router, uint32_t port, VertexId vertex) {
+void PathTracer::update_node(RouterId router, uint32_t port, VertexId vertex) {
   VertexState& state = vertices_[vertex];
-  const uint64_t digest = arrivals_[router].digest;
-  if (state.digest != digest) {
-    state.digest = digest;
-    const auto [entry, is_new] = nodes_by_digest_.try_emplace(digest + vertex);
-    if (is_new) return state.node = entry->second = add_node(router, port);
-    state.node = entry->second;
-  }
-  if (!has_present_arrivals(state.node, router, port)) state.node = add_node(router, port);
-  return state.node;
-}
-
-// A target uses at most one node of each vertex, so equal counts imply equal sets.
-bool PathTracer::has_present_arrivals(PathNode node, RouterId router, uint32_t port) const {
-  const std::span<const PathStep> steps = group_.get_steps_to(node);
-  uint32_t present_count = 0;
-  for (const PathStep& step : steps) present_count += latest_targets_[step.tail] == target_;
-  return present_count == steps.size() && present_count == arrivals_[router].count &&
-         group_.node_routers[node] == router && node_ports_[node] == port;
+  state.arrival_digest = arrivals_[router].digest;
+  const Digest key = state.arrival_digest + vertex;
+  const auto [entry, is_new] =
+      nodes_by_digest_.try_emplace({absl::Uint128High64(key), absl::Uint128Low64(key)});
+  if (is_new) entry->second = add_node(router, port);
+  state.node = entry->second;
+  state.node_hash = hash_node(state.node);
 }
 
 PathNode PathTracer::add_node(RouterId router, uint32_t port) {
@@ -132,8 +122,6 @@ PathNode PathTracer::add_node(RouterId router, uint32_t port) {
   }
   group_.first_steps.push_back(group_.steps.size());
   group_.node_routers.push_back(router);
-  latest_targets_.push_back(kNoRouter);
-  node_ports_.push_back(static_cast<uint16_t>(port));
   return node;
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/numeric/int128.h>
 
 #include "controller/planner/context_graph.h"
 
@@ -22,35 +23,37 @@ class PathTracer {
  private:
   static constexpr VertexId kNoVertex = UINT32_MAX;
 
+  // The sum of the hashes of a set of nodes. With 128 bits, equal digests mean equal sets.
+  using Digest = absl::uint128;
+
   // The vertices through which the paths to the present target enter a router.
   struct Arrivals {
-    uint64_t digest = 0;  // Of their nodes, in any order.
+    Digest digest = 0;  // Of their nodes.
     VertexId first = kNoVertex;
-    uint32_t count = 0;
   };
 
+  // For the latest target that used the vertex.
   struct VertexState {
-    uint64_t digest = 0;  // Of the arrivals from which `node` was made.
-    PathNode node = 0;    // For the latest target that used this vertex.
+    Digest arrival_digest = 0;  // Of the tails of the steps to `node`.
+    Digest node_hash = 0;
+    PathNode node = 0;
     VertexId next_arrival = kNoVertex;
   };
 
   explicit PathTracer(const ContextGraph& graph);
 
   void add_target(RouterId target);
-  PathNode find_node(RouterId router, uint32_t port, VertexId vertex);
+  void update_node(RouterId router, uint32_t port, VertexId vertex);
   PathNode add_node(RouterId router, uint32_t port);
-  bool has_present_arrivals(PathNode node, RouterId router, uint32_t port) const;
 
   const ContextGraph& graph_;
   PathGroup group_;
   std::vector<Arrivals> ingress_arrivals_;  // By router.
   std::vector<Arrivals> arrivals_;          // By router.
+  std::vector<RouterId> link_targets_;      // By vertex.
   std::vector<VertexState> vertices_;
-  RouterId target_ = kNoRouter;
-  std::vector<RouterId> latest_targets_;  // By node.
-  std::vector<uint16_t> node_ports_;      // By node.
-  absl::flat_hash_map<uint64_t, PathNode> nodes_by_digest_;
+  // The key is the arrival digest plus the vertex.
+  absl::flat_hash_map<std::pair<uint64_t, uint64_t>, PathNode> nodes_by_digest_;
 };
 
 }  // namespace flowstitch::controller
