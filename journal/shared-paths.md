@@ -71,8 +71,9 @@ The first column gave the solve 43 CPU seconds on two threads, about what 10 s g
 | hierarchy, ample | .852 / .959 | .861 / .960 | .862 / .960 |
 | dense, ample | .484 / .816 | .520 / .771 | .525 / .757 |
 | mesh, ample | .575 / .923 | .574 / .925 | .574 / .925 |
+| rings, ample | .409 / .783 | .409 / .782 | |
 
-What remains is found by column generation over minutes: patterns that local search does not reach on long paths, and widths below a 256th. Faster passes do not close that.
+With eight threads, the dense ample network reaches .525 / .755 in 600 s. What remains is found by column generation over minutes: patterns that local search does not reach on long paths, and widths below a 256th. Faster passes do not close that.
 
 ## The worst path in epochs without events
 
