@@ -161,12 +161,10 @@ pb::SampleDirectory read_sample_directory(ObjectStore& store, const Timing& timi
                        request.threads, request.cancellation, read_file);
   run_tasks(remaining.size(), request.threads, [&](size_t index, size_t thread_index) {
     DirectoryEntries entries;
-    for (uint32_t sequence = 0; sequence <= kMaxSampleSequence; ++sequence) {
-      reader.visit_objects(remaining[index].epoch, sequence, request.routers, {},
-                           [&](const ObjectId& id, const EdgeSample& sample) {
-                             add_directory_entries(id, sample, entries);
-                           });
-    }
+    reader.visit_objects(remaining[index].epoch, {}, request.routers, {},
+                         [&](const ObjectId& id, const EdgeSample& sample) {
+                           add_directory_entries(id, sample, entries);
+                         });
     for (const SortKeyRange& range : ranges) {
       for (auto entry = entries.lower_bound(range.first);
            entry != entries.end() && entry->first <= range.last; ++entry) {

@@ -37,7 +37,7 @@ void SampleReader::visit_samples(Epoch sampled_epoch, std::span<const RouterId> 
     visit_objects(sampled_epoch + sequence, sequence, routers, direction, visit);
 }
 
-void SampleReader::visit_objects(Epoch stored_epoch, uint32_t sequence,
+void SampleReader::visit_objects(Epoch stored_epoch, std::optional<uint32_t> sequence,
                                  std::span<const RouterId> routers,
                                  std::optional<SampleDirection> direction,
                                  const EdgeSampleVisitor& visit) const {
@@ -47,7 +47,9 @@ void SampleReader::visit_objects(Epoch stored_epoch, uint32_t sequence,
     const auto sources = routers.first(std::min(routers.size(), kSampleReadRouterCount));
     routers = routers.subspan(sources.size());
     const auto is_selected = [&](const ObjectId& id) {
-      return id.sequence == sequence && std::ranges::binary_search(sources, id.source);
+      const Epoch epoch = get_sampled_epoch(id);
+      return id.sequence == sequence.value_or(id.sequence) && first_ <= epoch && epoch <= last_ &&
+             std::ranges::binary_search(sources, id.source);
     };
     for (const auto& [id, content] :
          store_.read_matching_objects(stored_epoch, ObjectKind::kEdgeSample, is_selected)) {

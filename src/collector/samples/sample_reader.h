@@ -31,8 +31,9 @@ class SampleReader {
   void visit_samples(Epoch sampled_epoch, std::span<const RouterId> routers,
                      std::optional<SampleDirection> direction,
                      const EdgeSampleVisitor& visit) const;
-  void visit_objects(Epoch stored_epoch, uint32_t sequence, std::span<const RouterId> routers,
-                     std::optional<SampleDirection> direction,
+  // Without `sequence`, it visits the samples of all epochs of the period.
+  void visit_objects(Epoch stored_epoch, std::optional<uint32_t> sequence,
+                     std::span<const RouterId> routers, std::optional<SampleDirection> direction,
                      const EdgeSampleVisitor& visit) const;
 
  private:

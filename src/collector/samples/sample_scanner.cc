@@ -31,7 +31,8 @@ class SampleScanner {
                 const SampleRowHandler& handle_rows)
       : reader_(reader), scan_(scan), handle_rows_(handle_rows), rows_(scan.threads.thread_count) {}
 
-  void scan_one_end(std::span<const Epoch> epochs) {
+  void scan_one_end() {
+    const std::vector<EpochDigest>& epochs = reader_.get_digests();
     const bool is_ingress = scan_.ends == SampleEnds::kIngress;
     const std::span<const RouterId> routers =
         is_ingress ? scan_.ingress_routers : scan_.egress_routers;
@@ -40,8 +41,9 @@ class SampleScanner {
     const size_t task_count = epochs.size() * part_count;
     run_tasks(task_count, scan_.threads, [&](size_t index, size_t thread_index) {
       const auto rest = routers.subspan(index % part_count * kSampleReadRouterCount);
-      pass_rows(epochs[index / part_count],
-                rest.first(std::min(rest.size(), kSampleReadRouterCount)), nullptr, thread_index);
+      reader_.visit_objects(epochs[index / part_count].epoch, {},
+                            rest.first(std::min(rest.size(), kSampleReadRouterCount)), direction_,
+                            make_row_passer(nullptr, thread_index));
       report_progress(task_count);
     });
   }
@@ -80,23 +82,19 @@ class SampleScanner {
                               });
       }
       for (; !tables.empty() && tables.begin()->first < epoch; tables.erase(tables.begin())) {
-        pass_rows(tables.begin()->first, scan_.ingress_routers, &tables.begin()->second,
-                  thread_index);
+        reader_.visit_samples(tables.begin()->first, scan_.ingress_routers, direction_,
+                              make_row_passer(&tables.begin()->second, thread_index));
         report_progress(epochs.size());
       }
     }
   }
 
-  void pass_rows(Epoch epoch, std::span<const RouterId> routers, const EgressTable* egresses,
-                 size_t thread_index) {
-    const SampleDirection direction =
-        scan_.ends == SampleEnds::kEgress ? SampleDirection::kLeaving : SampleDirection::kEntering;
-    reader_.visit_samples(epoch, routers, direction,
-                          [&](const ObjectId& id, const EdgeSample& sample) {
-                            std::vector<WeightedPacket>& rows = rows_[thread_index];
-                            weigh_packets(id, sample, direction, egresses, rows);
-                            if (!rows.empty()) handle_rows_({epoch, rows}, thread_index);
-                          });
+  EdgeSampleVisitor make_row_passer(const EgressTable* egresses, size_t thread_index) {
+    return [this, egresses, thread_index](const ObjectId& id, const EdgeSample& sample) {
+      std::vector<WeightedPacket>& rows = rows_[thread_index];
+      weigh_packets(id, sample, direction_, egresses, rows);
+      if (!rows.empty()) handle_rows_({get_sampled_epoch(id), rows}, thread_index);
+    };
   }
 
   // A joined packet is in both samples if its level reaches the greater of their least levels.
@@ -127,6 +125,8 @@ class SampleScanner {
   const SampleReader& reader_;
   const SampleScan& scan_;
   const SampleRowHandler& handle_rows_;
+  const SampleDirection direction_ =
+      scan_.ends == SampleEnds::kEgress ? SampleDirection::kLeaving : SampleDirection::kEntering;
   std::vector<std::vector<WeightedPacket>> rows_;  // By thread.
 };
 
@@ -137,9 +137,9 @@ uint64_t scan_samples(ObjectStore& store, const SampleScan& scan,
   const Epoch margin = scan.ends == SampleEnds::kBoth ? 1 : 0;
   const SampleReader reader(store, std::max(scan.first, margin) - margin, scan.last + margin,
                             scan.cancellation);
-  const std::vector<Epoch> epochs = reader.list_sampled_epochs();
   SampleScanner scanner(reader, scan, handle_rows);
-  scan.ends == SampleEnds::kBoth ? scanner.scan_both_ends(epochs) : scanner.scan_one_end(epochs);
+  scan.ends == SampleEnds::kBoth ? scanner.scan_both_ends(reader.list_sampled_epochs())
+                                 : scanner.scan_one_end();
   uint64_t revision = 0;
   for (const EpochDigest& epoch : reader.get_digests()) revision = mix_hash(revision, epoch.digest);
   return revision;

@@ -23,8 +23,11 @@ EstimateInterval compute_gamma_interval(uint64_t sum, double variance, double ma
   if (spread.max_threshold <= kMinPacketBytes) return {sum, sum};
   const auto mean = static_cast<double>(sum);
   const double low = compute_gamma_quantile(mean, variance, -kTwoSidedQuantile);
-  const double high = compute_gamma_quantile(mean + max_weight, variance + max_weight * max_weight,
-                                             kTwoSidedQuantile);
+  // Packets that are certain to be sampled would hide the skew of the others' sum.
+  const double random_part = std::min(mean, variance / max_weight);
+  const double high = mean - random_part +
+                      compute_gamma_quantile(random_part + max_weight,
+                                             variance + max_weight * max_weight, kTwoSidedQuantile);
   return {std::min(static_cast<uint64_t>(low), sum),
           std::max(static_cast<uint64_t>(std::min(std::ceil(high), 0x1p63)), sum)};
 }

@@ -77,6 +77,11 @@ TEST(SampleEstimateTest, EstimatesAreUnbiasedAndTheirIntervalsHold) {
   }
 }
 
+// No small packet is sampled with a probability of 1% if 4.6 are expected.
+TEST(SampleEstimateTest, LargePacketsDoNotNarrowTheLimitForUnsampledSmallOnes) {
+  EXPECT_GT(compute_byte_interval(1'500'000, {.max_threshold = 1000}).high, 1'500'000 + 4600);
+}
+
 TEST(SampleEstimateTest, FloodsOfIdenticalPacketsHaveTheirTrueSize) {
   SampledNetwork network(2, 1);
   for (uint32_t index = 0; index < 200'000; ++index) {

@@ -1,0 +1,56 @@
+# The edge sample
+
+No record had a customer or peer port, and a flood showed at 42% of its size. The sample must give any group with 1% of a router's bytes in an hour within 10%, from 128 KiB per epoch.
+At 99% that takes 664 samples of the group, or 1,107 per epoch. A row of 23 or 47 bytes gives 2,800 or 1,400 per direction.
+
+## What is drawn
+
+| Option | Verdict |
+|---|---|
+| Flows, weighted by their bytes | Needs a counter per flow, so a flood decides the sample. Not built. |
+| Packets, by random draws | Right for one end, but two ends share almost no packet. |
+| Packets, by a keyed hash of their headers | Joins, but a flood of identical packets is one draw, and missing with a probability near 1. |
+| Separate keyed and random samples | Robust, but about 1,500 rows each. Not built. |
+| One priority sample with both draws | Chosen. The keyed draw stands for the last of the identical packets, and a random draw is saved only if a later packet repeats it. Ordinary traffic spends all rows on keyed draws, and identical traffic all on random ones. |
+
+The first join gave a keyed row one packet, and matched random rows by flow. But a flow whose only identity is a 16-bit checksum repeats 17% of 25,000 packets, and those had no egress.
+Rows now carry their number of repeats. What remains is [bug 1300](bugs/1300-repeating-flows-have-no-egress.md).
+
+The hash includes the epoch. Otherwise a packet that recurs in each epoch would have one draw for a whole week, and the variance would be understated. A packet that leaves near a boundary therefore
+also gets the adjacent epoch's draw, in a row that only joins read.
+
+## Where it is stored
+
+A sample in its own epoch must either precede the manifest, which adds 51 MB at 400 routers to a close that is bound by the network, or follow it, and outdate the merge 400 times.
+It is therefore an object of the open epoch, sent 10 ms after the preceding router's. Snapshots list it without its content. An hour lies on one shard, so a join needs no network.
+
+A week of 400 routers has 11 billion entering rows, and one router 28 million. A file per hour, sorted by router, would double 1.1 TB. Instead `sample.rollup` only maps ports to routers, and the scan reads
+each epoch's index file and one object, without the store's lock.
+
+Reading that index once per epoch instead of once per sequence number lowered the week's total from 12.4 to 5.6 CPU seconds. Both figures include background work, the first more of it.
+
+| One port, one week, 43 tables of a million routes | Load | Cold | Warm |
+|---|--:|--:|--:|
+| Total | 30 | 2.4 s | 0.6 to 0.7 s |
+| Top origin AS, cold as the first request after a restart | 30 | 4.0 s | 1.4 to 1.5 s |
+| The same | 60 | 5.0 s | 3.2 to 4.8 s |
+| Top source /24 | 60 | 4.4 s | 2.7 to 6.6 s |
+| Hourly series | 60 | 3.4 s | 0.9 to 1.5 s |
+
+The machine has 32 cores, and a long scan runs at the lowest priority. Only the queried router's samples are full; the other 399 have three small objects per epoch. The same port by egress router
+did not finish its four runs in a minute: it reads every router's sample, and each epoch's index once per 32 routers. Totals by pair of routers would be the next step.
+
+## Intervals
+
+They are Fay and Feuer's gamma intervals, from the sum, the Horvitz-Thompson variance and the greatest threshold. 2,000 epochs of 20,000 packets showed a bias of -0.03%, with a standard error of 0.04%.
+
+- A first comparison covered only 90% of the groups per epoch. The truth has true times, and 25 ms of clock skew moves 2.5% of a 1 s epoch. Without skew, the same seed covered 99.6%.
+- Groups by both ends were covered 97.4% in one seed. Where the threshold is below 1,500 bytes, most bytes are certain, and they hid the skew of the rest. The upper limit now uses only the random part.
+  That raised the coverage from 97.8% to 98.3%, on other seeds. The cause of the rest is unknown.
+
+[docs/edge-sample.md](../docs/edge-sample.md#accuracy) has the final figures.
+
+## Cost
+
+At a load of 60, the packet path handled 16.7 to 17.0 million packets per CPU second against 17.5 to 17.6 without the sample, and 7.4 to 7.5 against 10.1 to 10.5 if all packets enter.
+An external packet takes about 150 instructions, most of them to read its identity and hash it three times. Having the vector parser extract the identity is the next step. The two reservoirs take 1.0 MB.
