@@ -37,8 +37,10 @@ std::vector<size_t> count_intervals(const Registry& registry, int64_t start_us, 
 void PercentileTracker::add_rate(uint64_t rate) {
   ++rate_count_;
   CHECK_INVARIANT(rate_count_ <= max_rate_count_, "more than {} rates", max_rate_count_);
-  if (rate > 0) largest_rates_.push(rate);
-  if (largest_rates_.size() > max_rate_count_ / kRatesPerDiscardedRate + 1) largest_rates_.pop();
+  const bool is_full = largest_rates_.size() > max_rate_count_ / kRatesPerDiscardedRate;
+  if (rate <= (is_full ? largest_rates_.top() : 0)) return;
+  if (is_full) largest_rates_.pop();
+  largest_rates_.push(rate);
 }
 
 uint64_t PercentileTracker::compute_95th_percentile() const {

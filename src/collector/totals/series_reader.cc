@@ -10,7 +10,9 @@
 
 namespace flowstitch::collector {
 
-constexpr size_t kMaxCachedPairSumCount = 256;
+constexpr size_t kMaxCachedSumCount = 256;
+// Coverage also depends on other shards, which the digests do not show.
+constexpr int64_t kCachedCoverageUs = 4 * kSecondUs;
 
 struct SeriesReader::DayPlan {
   EpochRange day;
@@ -29,18 +31,20 @@ pb::Totals SeriesReader::sum_range(const SeriesQuery& query, const PlannedRange&
                     MissingRollups::kScan, query.cancellation, threads)
         .value_or(pb::Totals());
   };
-  if (query.table != kPairSeries) return sum_epochs({});
+  const bool has_ports = query.table == kSourcePortSeries || query.table == kDestinationPortSeries;
+  if (query.table != kPairSeries && !has_ports) return sum_epochs({});
   const auto [first, last] = planned.range;
-  const PairSumKey key(step_us, first, last,
-                       hash_epoch_digests(read_epoch_identities(context_.store, first - 1,
-                                                                last + kSampleScanMargin)));
+  const SumKey key(query.table, step_us, first, last,
+                   hash_epoch_digests(
+                       read_epoch_identities(context_.store, first - 1, last + kSampleScanMargin)),
+                   has_ports ? context_.get_time_us() / kCachedCoverageUs : 0);
   std::unique_lock lock(mutex_);
-  if (const auto entry = pair_sums_.find(key); entry != pair_sums_.end()) return entry->second;
+  if (const auto entry = sums_.find(key); entry != sums_.end()) return entry->second;
   lock.unlock();
   pb::Totals totals = sum_epochs(threads_);
   lock.lock();
-  if (pair_sums_.size() >= kMaxCachedPairSumCount) pair_sums_.clear();
-  return pair_sums_[key] = std::move(totals);
+  if (sums_.size() >= kMaxCachedSumCount) sums_.clear();
+  return sums_[key] = std::move(totals);
 }
 
 void SeriesReader::visit_epochs(const SeriesQuery& query, const DayVisitor& visitor) const {

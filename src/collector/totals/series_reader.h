@@ -60,10 +60,11 @@ class SeriesReader {
   const int64_t step_us_;
   const bool has_day_files_;
 
-  // Unsaved pairs need a join of the edge samples, and a request reads each step at least twice.
-  using PairSumKey = std::tuple<int64_t, Epoch, Epoch, uint64_t>;  // Step, range and inputs.
+  // Unsaved pairs and ports are costly to sum, and a request reads each step at least twice. The
+  // key has the step's length, the range, a hash of the inputs and a coarse time.
+  using SumKey = std::tuple<SeriesTable, int64_t, Epoch, Epoch, uint64_t, int64_t>;
   mutable std::mutex mutex_;
-  mutable std::map<PairSumKey, pb::Totals> pair_sums_;
+  mutable std::map<SumKey, pb::Totals> sums_;
 };
 
 }  // namespace flowstitch::collector

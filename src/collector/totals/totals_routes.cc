@@ -23,7 +23,7 @@ constexpr const char* kShardSeriesPath = "/v1/shard/series";
 constexpr const char* kOtherSeriesName = "*";
 // Without `limit`, a result has as many series as fit in these two bounds.
 constexpr uint64_t kDefaultTotalsRowCount = 100'000;
-constexpr uint64_t kCellsPerShardRequest = 20'000'000;
+constexpr uint64_t kCellsPerShardRequest = 10'600'000;
 constexpr uint64_t kMaxTotalsRowCount = 1'000'000;
 constexpr uint64_t kMaxEpochStepCount = 4096;
 constexpr size_t kMaxKeysPerShardRequest = 50'000;
