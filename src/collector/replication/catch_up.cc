@@ -19,7 +19,9 @@ void CatchUp::restart_sessions() {
   witness_.reset();
   startup_sessions_.clear();
   add_sessions(startup_sessions_, kFirstTimedEpoch, kLastEpoch);
-  add_sessions(startup_sessions_, 0, kFirstTimedEpoch - 1);
+  // Gigabytes of long-term totals must not delay the bills.
+  add_sessions(startup_sessions_, 0, kFirstTotalsPartition - 1);
+  add_sessions(startup_sessions_, kFirstTotalsPartition, kFirstTimedEpoch - 1);
 }
 
 void CatchUp::repeat_start() {
