@@ -273,6 +273,7 @@ TEST_F(TotalsTest, ARollupOfRelease6AnswersForPortsButNotForPrefixesUntilItIsRep
                           return shard.merges.read_epochs(kNewYear, kNewYear).at(0);
                         }};
   make_flow_index_builders(runs)[0].update_epoch(identity, {});
+  ++open_epoch_;  // A sum of ports is cached for a few seconds.
   EXPECT_EQ(read_columns({"bytes"}, {{"kind", "dst_ports"}}), "2000\n");
 }
 
