@@ -58,10 +58,30 @@ CPU ns per flow of `write_hunt_history`, 12 to 24 million rows, on a Xeon at a l
   and copied, which stalls on the stores: 97 ns in one function. They are now written in place.
 - Padding the columns against conflicts in the cache sets, and selections instead of indexed pointers in the decoder, gained nothing that the noise would show.
 
+## Results
+
+CPU µs per flow on the shared Xeon. No idle machine was free, so each row is one run. The first two ran side by side at a load of about 200.
+
+| `write_hunt_history` | Epoch run | Hour run | Verification | Hour's addresses | Flow rollup | Sum |
+|---|--:|--:|--:|--:|--:|--:|
+| 60 epochs of 300,000, before (c1b93e20) | 1.68 | 1.28 | 0.46 | 0.12 | 0.33 | 3.87 |
+| The same now | 0.69 | 0.70 | 0.30 | 0.09 | 0.30 | 2.08 |
+| One epoch of 75 million, 2,000 routers, at a load of 25 to 100 | 0.59 | 0.52 | 0.22 | 0.24 | 0.16 | 1.73 |
+
+In the same pair, the run grew from 21.54 to 21.63 bytes per flow. The two lists of addresses took 0.26 and 1.38 CPU s instead of 0.30 and 1.73, and the other hunts as many as before.
+
+| A real collector, with its merges and all other background work | µs | Peak heap |
+|---|--:|--:|
+| `compaction/run`, 60 epochs of 200,000; 4.2 to 4.9 before | 2.9 | |
+| `compaction/run --backlog`, 2 epochs of 20 million, three runs before the entries were written in place | 2.49 to 2.59 | 1.6 to 1.8 GB |
+
+Two epochs share few addresses, so their hour's rollup costs as much as their own, which a whole hour avoids. The goal of 2.2 µs is thus not shown, and 1.5 is missed. The writer and the verification alone take 1.33, or 3 times their share of the limit.
+Twenty routers' upload for the newest epoch was answered 0.27 to 0.71 s after its end with the backlog, and after 0.49 to 0.64 s without it. The complete report was not timed.
+
 ## Memory and disk
 
 An epoch of 75 million records, a fifth of them IPv6, needs 3.5 GB, because the IP versions are sorted one after the other. A replica with 32 GB allows 4 GiB. With less, each pass decodes all batches again, for about 0.1 µs.
-Rows with parts or with merge results take 120 further bytes, which are not counted. An hour takes 1 GB on four threads, whatever its size, and the address rollup writes parts beyond 2 GiB.
+Rows with parts or with merge results take 120 further bytes, which are not counted. By count, an hour takes 1 GB on four threads, whatever its size, and the address rollup writes parts beyond 2 GiB.
 At the next target, the epochs' runs take 166 GB until the hour's 100 GB are written, beside up to three hours of batches.
 
 ## What stands in the way
