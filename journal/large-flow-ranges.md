@@ -39,3 +39,19 @@ The ranges have no claim, so reports, fences and the planner ignore them. Standb
 table gives it up, with all of its packets. Its version is the one in force at its first packet. That needs no check of former routes.
 
 At first a stopping router also kept those entries, after it had counted its records for the stop record. The simulation found the exceeded budget.
+
+## Against release 0.6.0
+
+400 routers, 2 million flows in each of three 20 s epochs, six link changes and three surges, seed 28311, from the generator of 0.6.0. Both networks ran at once, three times alternately on 32 cores, and kept all promises.
+
+| | 0.6.0 | Now |
+|---|--:|--:|
+| Skew 1.2 and 12,000 records: flows missing from the worst epoch | 6.9% to 7.4% | 5.0% to 5.2% |
+| From the third epoch | 4.0% to 5.0% | 4.6% to 4.7% |
+| Bytes missing | 1.0% to 2.1% | 0.37% to 0.39% |
+| Worst steady path, epochs 2 and 3 | 0.46 to 0.76 | 0.24 to 0.51 |
+| Routers' CPU seconds | 180 to 208 | 347 to 384 |
+| Skew 0.8 and 14,000 records, which miss at most 0.01%: routers' CPU seconds | 155 to 177 | 261 to 288 |
+
+**The worst path is lower than with 0.6.0.** In the model, large flow ranges cost at most 0.04 of it, and standby 0.1 to 0.2, because former owners erase ranges whose past nobody holds. No run of this network isolated the cause.
+The routers' time includes the edge sample.
