@@ -21,6 +21,7 @@ most targets beyond it. A node is now a link with its set of upstream paths, and
 
 The gradient fell from 30% of `plan`'s CPU time to 3% on the hierarchy, and stays at 32% on the dense network, whose random links share little.
 Routing the traffic matrix and building the graph still visit every target, because their input differs by target.
+Collecting masks by router, without one result per group, was made for the hierarchy and took 2.6 times as long on the dense network. The step count now chooses between the two.
 
 | Building the graph, 2,000 routers | Profile samples |
 |---|--:|

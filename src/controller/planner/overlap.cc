@@ -25,14 +25,31 @@ bool are_ranges_ascending(const ContextGraph& graph, std::span<const HashRanges>
   return std::ranges::max(map_path_groups(graph, count_descents)) == 0;
 }
 
+// Returns, for each node, the union of `masks` in `direction`. Calls `visit(id, union)` for each
+// step with that of its node in `direction`.
+template <typename Visitor>
+SliceMasks propagate_masks(const PathGroup& group, std::span<const SliceMask> masks,
+                           Direction direction, const Visitor& visit) {
+  SliceMasks node_masks(group.get_node_count());
+  const auto propagate_mask = [&](ContextId id, PathNode from, PathNode to) {
+    const SliceMask mask = node_masks[from];
+    visit(id, mask);
+    node_masks[to] |= mask | masks[id];
+  };
+  if (direction == Direction::kUpstream) {
+    for (const auto [id, tail, head] : group.steps) propagate_mask(id, tail, head);
+  } else {
+    for (auto step = group.steps.rbegin(); step != group.steps.rend(); ++step)
+      propagate_mask(step->id, step->head, step->tail);
+  }
+  return node_masks;
+}
+
 bool has_overlapping_slices(const ContextGraph& graph, std::span<const SliceMask> masks) {
   const auto count_overlaps = [&](const PathGroup& group) {
-    SliceMasks upstream_masks(group.get_node_count());
     SliceMask overlap;
-    for (const auto [id, tail, head] : group.steps) {
-      overlap |= masks[id] & upstream_masks[tail];
-      upstream_masks[head] |= masks[id] | upstream_masks[tail];
-    }
+    propagate_masks(group, masks, Direction::kUpstream,
+                    [&](ContextId id, const SliceMask& mask) { overlap |= masks[id] & mask; });
     return overlap.count_slices();
   };
   return std::ranges::max(map_path_groups(graph, count_overlaps)) > 0;
@@ -43,16 +60,18 @@ bool has_overlapping_slices(const ContextGraph& graph, std::span<const SliceMask
 SliceMasks unite_path_masks(const ContextGraph& graph, std::span<const SliceMask> masks,
                             Direction direction) {
   const bool is_upstream = direction == Direction::kUpstream;
+  // Where the groups share little, one result per group is cheaper than reading their steps again.
+  if (graph.get_path_groups().front().steps.size() > graph.get_routed_count()) {
+    const auto unite_group = [&](const PathGroup& group) {
+      SliceMasks unions(graph.get_routed_count());
+      propagate_masks(group, masks, direction,
+                      [&](ContextId id, const SliceMask& mask) { unions[id] |= mask; });
+      return unions;
+    };
+    return combine_parts(graph.get_threads(), map_path_groups(graph, unite_group), std::bit_or());
+  }
   const std::vector<SliceMasks> group_masks = map_path_groups(graph, [&](const PathGroup& group) {
-    SliceMasks node_masks(group.get_node_count());
-    if (is_upstream) {
-      for (const auto [id, tail, head] : group.steps)
-        node_masks[head] |= node_masks[tail] | masks[id];
-    } else {
-      for (auto step = group.steps.rbegin(); step != group.steps.rend(); ++step)
-        node_masks[step->tail] |= node_masks[step->head] | masks[step->id];
-    }
-    return node_masks;
+    return propagate_masks(group, masks, direction, [](ContextId, const SliceMask&) {});
   });
   SliceMasks unions(graph.get_routed_count());
   visit_routers(graph, [&](RouterId router) {

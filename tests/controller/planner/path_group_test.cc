@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "controller/planner/overlap.h"
 #include "controller/planner/route_cache.h"
 #include "tests/controller/planner/test_networks.h"
 
@@ -84,6 +85,37 @@ TEST(PathGroup, WalksAreTheRoutedPathsAndShareSteps) {
     }
     EXPECT_TRUE(walks == expected);
     EXPECT_LT(2 * step_count, unshared_count);
+  }
+}
+
+// The star's group has as many steps as contexts, and the grid's has more.
+TEST(PathGroup, UnitedMasksEqualThoseOfEachTarget) {
+  Topology star{{"0", "1", "2", "3"}};
+  for (RouterId leaf = 1; leaf < 4; ++leaf) {
+    star.set_link({0, leaf});
+    star.set_link({leaf, 0});
+  }
+  for (const Topology& topology : {star, make_random_grid(6, 1)}) {
+    PathEndpoints endpoints;
+    for (RouterId router = 1; router < topology.get_router_count(); ++router)
+      endpoints.edge_routers.push_back(router);
+    if (topology == star) endpoints.edge_routers.pop_back();
+    RouteCache routes;
+    const ContextGraph& graph = routes.get_graph(topology, endpoints);
+    EXPECT_EQ(graph.get_path_groups()[0].steps.size() > graph.get_routed_count(), topology != star);
+    SliceMasks masks;
+    for (int id = 0; id < static_cast<int>(graph.get_routed_count()); ++id)
+      masks.push_back(SliceMask::make_interval(id % kSliceCount, id % kSliceCount + 1));
+    SliceMasks expected(masks.size());
+    for (const RouterId target : endpoints.edge_routers) {
+      SliceMasks vertex_masks(graph.get_vertex_count());
+      for (const ContextId id : graph.list_contexts_toward(target)) {
+        const auto [tail, head] = graph.get_arc(id);
+        expected[id] |= vertex_masks[head];
+        vertex_masks[tail] |= vertex_masks[head] | masks[id];
+      }
+    }
+    EXPECT_TRUE(unite_path_masks(graph, masks, Direction::kDownstream) == expected);
   }
 }
 
