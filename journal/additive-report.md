@@ -107,3 +107,15 @@ The larger grid has 10,000 exact classes per egress instead of 32,768, which pro
 
 A query could wait for a short time, but its figures would then depend on the load. It therefore never waits above 128 routers, and always computes the report below.
 An earlier report cannot stand in after a fence or a list of misdated records, which remove records. The pipeline starts a report 0.1 s after the last arrival instead of 0.5 s.
+
+## A real epoch of the next target
+
+The manifests of a cluster's epoch with 2,000 routers, 149 routing states and 15 million paths take 21.1 CPU seconds on a loaded machine, against 6 for the simulated epoch with 21 states. Of 5.1 s on 8 cores, the paths take 3.0,
+the analysis of the manifests 1.3, the history 0.4, and the index and the measurements the rest. The first report has no history yet, and its paths take half as long.
+
+| Change | CPU seconds, in two alternating runs |
+|---|--:|
+| Neighboring egress routers on one thread, for the cache | 22.4 and 21.3 against 21.6 and 20.9; not kept |
+| A bitmap of a path's changed times instead of a sort or a scan of all times | 18.4 and 18.8 against 21.1 and 21.2 |
+
+No function now has more than 9%, and a path takes 0.8 µs. Reaching 8 CPU seconds needs fewer paths per replica: all 24 compute the same report, so dividing the egress routers is the next step.

@@ -53,3 +53,11 @@ shared state in its constructor used a time that was not yet admitted.
 - A node that has booted records nothing until two collectors answer.
 - One small file is synced per epoch.
 - If two collectors boot with the same clock that is ahead, that time is admitted. Its correction takes `reset-clock` on every node, and a node that the operator misses keeps its future epochs.
+
+## 2,000 routers that start together
+
+On one busy machine, no router was admitted for three minutes. Each asked every collector ten times per second, so a collector got 20,000 requests per second, answered after more than two
+seconds, and its votes were discarded as too slow. The interval now doubles up to a second, and the same start took 40 s, mostly for TLS handshakes. One outstanding request per collector would adapt better, but
+needs a timeout for lost ones, which is the same doubling.
+
+That run also closed thousands of live connections as silent. The check took its time when it was queued, and its segment count when it ran, so a stall of 3 s looked like 8 s of silence.

@@ -106,3 +106,19 @@ Seconds from the end of the first epoch after the return, in single runs. The us
 The successor encodes that batch again, so the checkpoint must determine its content. It held only the number of shards, and a successor that knew a postponement, or fewer
 shards, gave the id another content. It now holds each shard's first epoch. Uploading only checkpointed batches was rejected, because the first one would wait for half of the table.
 A release that changes the encoder's output must therefore not continue a closed epoch of an earlier one under the same sequence numbers.
+
+## New connections
+
+The first epoch's upload took twice as long in every run. In [run 7](full-size.md#the-next-target), the replicas logged their credits four times per second, and three groups of shards had different windows.
+Seconds until a replica had 90% of its 1.3 GB:
+
+| Least window | Replicas | First epoch | Third epoch, without the site that was cut off |
+|--:|--:|--:|--:|
+| 48 MiB | 12 | 10.7 to 22.1 | 3.5 to 7.9 |
+| 128 MiB | 6 | 6.4 to 13.3 | 4.3 to 6.6 |
+| 320 MiB | 6 | 6.5 to 8.8 | 5.1 to 8.6 |
+
+In the first epoch the window of 48 MiB was always full, and bytes arrived at 70 to 130 MB/s. A batch took 0.4 s and more in slow start, so less than a window arrived in 0.3 s, and the window never grew.
+Later epochs gain nothing from a larger one, and a slow link would queue it. A router's credits therefore count a third during its first two seconds of batches, and again after two epochs without any.
+
+The hosts that "mostly waited" with a site cut off were partly an artifact: that mean includes the collectors that were cut off.
