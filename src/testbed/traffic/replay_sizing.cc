@@ -120,7 +120,7 @@ ReplaySizing compute_replay_sizing(const GroundTruth& truth, std::span<const Rou
   const PacketRates rates = RateEstimator(truth, routers).estimate_peak_rates();
   const double cost = routers.size() < rates.by_router.size() ? kFilteredPacketCost : 1;
   return {1 + std::min<size_t>(static_cast<size_t>(rates.local * cost / kPacketRatePerThread),
-                               get_usable_core_count(SIZE_MAX) / 2),
+                               get_usable_core_count(SIZE_MAX) * 3 / 4),
           compute_ring_sizes(rates.by_router, routers)};
 }
 
