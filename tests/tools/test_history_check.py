@@ -29,6 +29,7 @@ ROUTERS = [
 EPOCHS = dict(epochs=[dict(revision="2", record_count=1)])
 BILL = dict(customer="sample", inbound_bytes=0, outbound_bytes=100, missing_epoch_count=0)
 GROUP = dict(src_addr=FLOW["src_addr"], flows=1, packets=2, bytes=100)
+ESTIMATE = dict(ingress_router="b", bytes=200, bytes_low=190, bytes_high=210, samples=3)
 TOP_KINDS = ("sample_top", "top", "unpruned_top")
 ARGUMENTS = dict(dict.fromkeys(TOP_KINDS, "src_addr,bytes"), search=FLOW["src_addr"])
 ROUND = [
@@ -53,7 +54,12 @@ ROUND = [
     ("customers", [dict(customer="sample")]),
     ("versions", dict(versions=[dict(version=1, link_event_count=0)])),
     ("token_read", []),
+    ("route_groups", dict(rows=[dict(GROUP, src_as=2)])),
+    ("sampled", dict(rows=[ESTIMATE], summary=dict(sample=dict(gaps=[])))),
+    ("run_totals", [dict(bytes=100)]),
+    ("revision", dict(revision=2, nodes_behind=[])),
 ]
+HIT = dict(kind="hit", match=FLOW)
 TRUE_FLOW = dict(FLOW, paths=[["a"]], shortest_paths=[["a"]], is_planned=True)
 TRUE_ARRIVAL = dict(FLOW, ingress="b", reentries=[])
 TRUE_EPOCH = dict(epoch=EPOCH, true_byte_count=200, true_flow_count=10, missing_flow_count=1)
@@ -73,16 +79,20 @@ def build_history():
     add_operation("register", {}, collector=0, argument="sample")
     add_operation("saved", dict(router="a", batch="1-0", record_count=1))
     add_operation("report", {}, status=503, collector=2)
+    for number in ("1", "2"):
+        add_operation("route_import", "", argument=number)
+        add_operation("publish", f"Published revision {number}; waiting")
     for collector in (0, 1):
         for kind, body in ROUND:
             if "rows" in body:
-                body = dict(body, summary=dict(coverage=COVERAGE))
+                body = {"summary": dict(coverage=COVERAGE), **body}
             argument = ARGUMENTS.get(kind, "")
             add_operation(
                 kind, body, collector=collector, round_id=collector + 1, argument=argument
             )
     add_operation("followed", [dict(FLOW, change="new")])
     add_operation("exported", [FLOW])
+    add_operation("hunted", [HIT])
     faults = [
         model.Fault("partition", "collector:2", 0, 12 * SECOND_US),
         model.Fault("kill", "router:b", 10_800_000, 10_900_000),
@@ -132,11 +142,31 @@ def add_missing_flow(path, **report_fields):
 
     def corrupt_history(history):
         history.true_flows.append(dict(TRUE_FLOW, src_port=9, paths=[path], shortest_paths=[]))
-        history.recovery_us = history.list_answers("report")[-1].start_us
+        start_recovery(history)
         for report in history.list_answers("report"):
             report.body.update(report_fields)
 
     return corrupt_history
+
+
+def start_recovery(history):
+    history.recovery_us = history.list_answers("report")[-1].start_us
+
+
+def add_live_view(missing_routers):
+    """Router b is cut off after the epoch and its reports."""
+
+    def corrupt_history(history):
+        history.faults.append(model.Fault("partition", "router:b", 20 * SECOND_US, 30 * SECOND_US))
+        body = dict(missing_routers=missing_routers)
+        times_us = 25 * SECOND_US, 26 * SECOND_US
+        history.operations.append(model.Operation("live_top", *times_us, 200, body, collector=0))
+
+    return corrupt_history
+
+
+def combine_corruptions(*corruptions):
+    return lambda history: [corrupt_history(history) for corrupt_history in corruptions]
 
 
 def list_gaps(reason):
@@ -145,7 +175,44 @@ def list_gaps(reason):
 
 INTERVAL = ("report", "body", "measured_flow_coverage_interval")
 PERIOD_COVERAGE = ("period_search", "body", "summary", "coverage")
+ROUTE_GROUP = ("route_groups", "body", "rows", 0)
+SAMPLED_ROW = ("sampled", "body", "rows", 0)
+use_first_table = set_field(*ROUTE_GROUP, "src_as", value=1)
 CORRUPTIONS = [
+    ("hunted_rows", set_field("hunted", "body", value=[])),
+    ("hunted_rows", set_field("hunted", "body", value=[HIT, HIT])),
+    ("hunted_rows", set_field("hunted", "body", value=[HIT, dict(kind="error")])),
+    ("hunted_rows", set_field("hunted", "body", value=[HIT, dict(HIT, match=dict(FLOW, epoch=1))])),
+    ("route_tables", use_first_table),
+    # The second import has failed, but an earlier answer has used its table.
+    (
+        "route_tables",
+        combine_corruptions(use_first_table, set_field("route_import", "status", value=503)),
+    ),
+    ("route_tables", set_field("route_import", "epoch", value=EPOCH + 1)),
+    ("route_tables", set_field("route_import", "epoch", value=EPOCH - 1)),
+    ("route_tables", set_field(*ROUTE_GROUP, "src_as", value=None)),
+    ("route_tables", set_field(*ROUTE_GROUP[:-1], value=[dict(src_as=2), dict(src_as=1)])),
+    (
+        "route_totals",
+        combine_corruptions(start_recovery, set_field(*ROUTE_GROUP, "bytes", value=99)),
+    ),
+    ("publications", set_field("publish", "body", value="Published revision 1")),
+    ("publications", set_field("publish", "body", value="Published revision 0")),
+    ("publications", set_field("revision", "body", "revision", value=1)),
+    ("publications", set_field("revision", "body", "nodes_behind", value=["feed-0"])),
+    ("saved_samples", set_field(*SAMPLED_ROW, "samples", value=2)),
+    ("saved_samples", set_field(*SAMPLED_ROW, "bytes", value=201)),
+    ("sampled_bytes", set_field(*SAMPLED_ROW, value=dict(ESTIMATE, bytes=250, bytes_low=240))),
+    ("sampled_bytes", set_field(*SAMPLED_ROW, value=dict(ESTIMATE, bytes=150, bytes_high=160))),
+    ("sampled_bytes", set_field(*SAMPLED_ROW[:-1], value=[])),
+    ("long_term_totals", set_field("run_totals", "body", 0, "bytes", value=99)),
+    ("long_term_totals", set_field("run_totals", "body", 0, "bytes", value=201)),
+    (
+        "long_term_totals",
+        combine_corruptions(start_recovery, set_field("run_totals", "body", 0, "bytes", value=101)),
+    ),
+    ("live_gaps", add_live_view([])),
     ("followed_rows", set_field("followed", "body", value=[])),
     ("followed_rows", set_field("followed", "body", value=[dict(FLOW, change="new")] * 2)),
     ("exported_rows", set_field("exported", "body", value=[])),
@@ -218,6 +285,7 @@ CORRUPTIONS = [
 def test_consistent_history_exercises_and_passes_every_check():
     history = build_history()
     add_missing_flow(["a", None])(history)  # No report claims this path.
+    add_live_view(["b"])(history)
     verdicts = checker.check_history(history)
     assert verdicts.pop("deletion_order").comparison_count == 0
     assert verdicts.keys() == {name for name, _ in CORRUPTIONS}
@@ -240,6 +308,7 @@ def test_only_queries_require_the_quorum_of_another_shard():
     kinds = {violation.partition("(")[0] for violation in violations}
     expected = {"epochs", "flows", "records", "search", "router_totals", "total", "billing"}
     expected |= {"period_totals", "run_flows", "run_scan", "run_rollup"}
+    expected |= {"route_groups", "sampled", "run_totals"}
     assert kinds == expected.union(TOP_KINDS, ["epoch_total", "period_search"])
 
 

@@ -4,9 +4,12 @@ from collections.abc import Callable
 from dataclasses import dataclass
 
 from . import content_checks, fault_checks, measurement_checks, order_checks, retention_checks
-from .followers import check_exported_rows, check_followed_rows
+from . import traffic_checks
+from .followers import check_exported_rows, check_followed_rows, check_hunted_rows
 from .history import History
 from .index_checks import check_period_totals, check_run_queries
+from .publishers import check_publications
+from .route_tables import check_route_tables, check_route_totals
 
 CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
     order_checks.check_monotonic_rows,
@@ -40,6 +43,14 @@ CHECKS: tuple[Callable[[History], order_checks.Results], ...] = (
     check_run_queries,
     check_followed_rows,
     check_exported_rows,
+    check_hunted_rows,
+    check_route_tables,
+    check_route_totals,
+    check_publications,
+    traffic_checks.check_saved_samples,
+    traffic_checks.check_sampled_bytes,
+    traffic_checks.check_long_term_totals,
+    traffic_checks.check_live_gaps,
     retention_checks.check_final_rows,
     retention_checks.check_final_bills,
 )

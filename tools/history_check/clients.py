@@ -153,6 +153,29 @@ class Clients:
         read_route("billing", "billing")
         read_route("epochs", "epochs")
 
+    def read_traffic_views(self, collector: int, epoch: int) -> None:
+        """Reads the routes that release 0.6.0 lacks."""
+        target = f"/v1/flows?epoch={epoch}&format=json"
+        self.send_request(collector, "route_groups", f"{target}&group_by=src_as", epoch)
+        target += "&sampled=true&group_by=ingress_router"
+        self.send_request(collector, "sampled", target, epoch)
+
+    def read_run_totals(self, collector: int, last_epoch: int) -> None:
+        first = self._setup.first_epoch
+        target = f"/v1/totals?epoch={first}&epoch_count={last_epoch + 1 - first}&kind=protocols"
+        self.send_request(collector, "run_totals", target, last_epoch)
+
+    def read_final_traffic_views(self, collector: int) -> None:
+        epochs = self._setup.list_epochs()
+        for epoch in epochs:
+            self.read_traffic_views(collector, epoch)
+        self.read_run_totals(collector, epochs[-1])
+        self.send_request(collector, "revision", "/v1/revision")
+
+    def read_each_collector(self, read_collector: Callable[[int], None]) -> None:
+        with ThreadPoolExecutor(len(self._hosts)) as pool:
+            list(pool.map(read_collector, range(len(self._hosts))))
+
     def read_registries(self, collector: int) -> None:
         self.send_request(collector, "customers", "/v1/customers")
         period = f"epoch={self._setup.first_epoch - VERSION_EPOCH_COUNT // 2}"
@@ -160,10 +183,12 @@ class Clients:
         self.send_request(collector, "versions", target)
 
     def read_all_epochs(self, includes_paths: bool) -> None:
-        for collector in range(len(self._hosts)):
+        def read_collector(collector: int) -> None:
             for epoch in self._setup.list_epochs():
                 self.read_round(collector, epoch, includes_paths, includes_unpruned=True)
             self.read_registries(collector)
+
+        self.read_each_collector(read_collector)
 
     def read_each_epoch(self, kind: str, route: str, parameters: str = "") -> None:
         for collector in range(len(self._hosts)):
@@ -209,14 +234,17 @@ class Clients:
             self.send_request(collector, "token_write", "/v1/customers", body=table, token=token)
 
     def run_reader(self, collector: int, is_small_network: bool) -> None:
-        setup = self._setup
         while not self._wait_randomly(ROUNDS_PER_EPOCH):
-            epochs = range(setup.first_epoch, self._get_open_epoch())
-            if epochs:
-                is_latest = random.random() < LATEST_EPOCH_PROBABILITY
-                epoch = epochs[-1] if is_latest else random.choice(epochs)
+            if epoch := self._draw_ended_epoch():
                 self.read_round(collector, epoch, is_small_network, is_small_network)
             self.read_registries(collector)
+
+    def run_traffic_reader(self, collector: int) -> None:
+        while not self._wait_randomly(ROUNDS_PER_EPOCH):
+            if epoch := self._draw_ended_epoch():
+                self.read_traffic_views(collector, epoch)
+                self.read_run_totals(collector, self.get_open_epoch() - 1)
+            self.send_request(collector, "live_top", "/v1/top?limit=1")
 
     def run_writer(self, collector: int) -> None:
         pending = [(SAMPLE_CUSTOMER, self._setup.sample_prefix), (SERVER_CUSTOMER, SERVER_PREFIX)]
@@ -230,7 +258,7 @@ class Clients:
         """Polls the open epoch, the last ended one, and any whose report no poller has received."""
         epochs = self._setup.list_epochs()
         while not self.stop_event.wait(REPORT_POLL_SECONDS):
-            last_epoch = self._get_open_epoch() - 1
+            last_epoch = self.get_open_epoch() - 1
             for epoch in range(epochs.start, min(last_epoch + 2, epochs.stop)):
                 if epoch >= last_epoch or epoch not in self._reported_epochs:
                     target = f"/v1/report?epoch={epoch}"
@@ -252,8 +280,14 @@ class Clients:
                     if event["event"] == "saved"
                 )
 
-    def _get_open_epoch(self) -> int:
+    def get_open_epoch(self) -> int:
         return min(read_clock_us() // self._setup.epoch_us, self._setup.list_epochs().stop)
+
+    def _draw_ended_epoch(self) -> int | None:
+        epochs = range(self._setup.first_epoch, self.get_open_epoch())
+        if not epochs:
+            return None
+        return epochs[-1] if random.random() < LATEST_EPOCH_PROBABILITY else random.choice(epochs)
 
     def _wait_randomly(self, count_per_epoch: int) -> bool:
         mean_seconds = self._setup.epoch_us / 1e6 / count_per_epoch

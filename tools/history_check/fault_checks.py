@@ -10,6 +10,7 @@ from .order_checks import Results
 
 REPORT_DEADLINE_US = 30_000_000
 REGISTRY_SHARD = 0
+KINDS_WITHOUT_QUORUM = ("live_top", "revision")
 TOKEN_STATUSES = {"token_read": 200, "token_write": 403}  # While the read-only token is valid.
 MAX_UNREAD_US = 250_000  # A killed router loses the packets in its capture queue.
 MAX_STARTUP_US = 1_000_000
@@ -37,7 +38,7 @@ def check_refusals(history: History) -> Results:
     """No request succeeds on a partitioned replica, or while a required shard has no quorum."""
     faults = [fault for fault in history.faults if fault.node.startswith("collector:")]
     for operation in history.operations:
-        if operation.collector < 0:
+        if operation.collector < 0 or operation.kind in KINDS_WITHOUT_QUORUM:
             continue
         faulty_collectors = {
             int(fault.node.removeprefix("collector:"))

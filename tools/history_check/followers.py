@@ -1,4 +1,4 @@
-"""Runs `query --follow` and `export --follow` as clients, and checks their whole output."""
+"""Runs `query --follow`, `export --follow` and `watch` as clients, and checks their whole output."""
 
 import json
 import random
@@ -66,15 +66,18 @@ class Followers:
         self._prefix = setup.sample_prefix
         self._program = program
         start_seconds = setup.get_start_us(setup.first_epoch) / 1e6
-        self._options = [
-            "--follow",
-            f"--config={cluster['config_path']}",
-            f"--from={start_seconds}",
-        ]
-        self._commands = {"query": [f"--address={self._prefix}", "--format=jsonl"]}
+        self._options = [f"--config={cluster['config_path']}", f"--from={start_seconds}"]
+        self._commands = {"query": ["--follow", f"--address={self._prefix}", "--format=jsonl"]}
         if has_export:
-            self._commands["export"] = [f"--destination={self._directory / 'export.out'}"]
+            destination = self._directory / "export.out"
+            self._commands["export"] = ["--follow", f"--destination={destination}"]
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
+
+    def add_hunt(self) -> None:
+        """Adds `watch` with a hunt for the sample prefix. It is restarted with SIGTERM."""
+        path = self._directory / "rules.toml"
+        path.write_text(f'[[hunt]]\nname = "a"\nfilter = "net {self._prefix}"\nmax_hits = 10000\n')
+        self._commands["watch"] = [f"--rules={path}"]
 
     def run_followers(self, stop_event: threading.Event) -> None:
         """Leaves them running."""
@@ -101,13 +104,18 @@ class Followers:
             raise RuntimeError(f"a follower failed; see the logs in {self._directory}")
 
     def collect_output(self) -> list[Operation]:
-        paths = [self._directory / f"{name}.out" for name in self._commands]
+        outputs = {name: self._directory / f"{name}.out" for name in self._commands}
+        paths = outputs.values()
         size = -MAX_QUIET_BYTES
         while size + MAX_QUIET_BYTES <= (size := sum(path.stat().st_size for path in paths)):
             time.sleep(QUIET_SECONDS)
         self.stop_processes()
-        bodies = {"followed": list(map(json.loads, paths[0].read_text().splitlines()))}
-        for path in paths[1:]:
+        bodies = {
+            kind: list(map(json.loads, outputs[name].read_text().splitlines()))
+            for name, kind in (("query", "followed"), ("watch", "hunted"))
+            if name in outputs
+        }
+        if path := outputs.get("export"):
             bodies["exported"] = [
                 row
                 for row in read_ipfix_rows(path)
@@ -148,6 +156,18 @@ def check_followed_rows(history: History) -> Results:
             yield None if printed == (row["packets"], row["bytes"]) else f"{printed} for {row}"
         epochs = history.setup.list_epochs()
         yield from (f"{key} is in no final answer" for key in counters if key[0] in epochs)
+
+
+def check_hunted_rows(history: History) -> Results:
+    """Without a crash, `watch` sends exactly one hit for each row of the final answers."""
+    for output in history.list_answers("hunted"):
+        yield from (f"watch sent {alert}" for alert in output.body if alert["kind"] != "hit")
+        matches = [alert["match"] for alert in output.body if alert["kind"] == "hit"]
+        hit_counts = Counter((row["epoch"], get_flow_key(row)) for row in matches)
+        for row in list_final_rows(history):
+            hit_count = hit_counts.pop((row["epoch"], get_flow_key(row)), 0)
+            yield None if hit_count == 1 else f"watch sent {hit_count} hits for {row}"
+        yield from (f"the hit {key} is in no final answer" for key in hit_counts)
 
 
 def check_exported_rows(history: History) -> Results:

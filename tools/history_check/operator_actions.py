@@ -11,7 +11,9 @@ from contextlib import ExitStack, suppress
 from pathlib import Path
 
 from .clients import read_clock_us
+from .commands import CommandRunner
 from .history import REPLICAS_PER_SHARD, REVOCATION_DELAY_US, Fault, Operation, Row
+from .publishers import publish_concurrently
 
 TOKEN_NAME = "analyst"
 STEP_FILE_NAME = "clock-step-us"
@@ -24,7 +26,10 @@ INDEX_PATTERNS = ("*flows.run", "*.rollup")
 class Operator:
     """Registers the processes that it starts with `cleanup`."""
 
-    def __init__(self, program: Path, cluster: Row, cleanup: ExitStack) -> None:
+    def __init__(
+        self, program: Path, cluster: Row, cleanup: ExitStack, runner: CommandRunner
+    ) -> None:
+        self._runner = runner
         self.operations: list[Operation] = []
         self.faults: list[Fault] = []
         self._program = program
@@ -45,6 +50,8 @@ class Operator:
             "repair": self._repair_batches,
             "tear_indexes": self._tear_indexes,
             "publish": self._publish_revision,
+            "publish_copies": lambda event: publish_concurrently(self._runner),
+            "require_run": self._require_run,
         }
         schedule = []
         for event in events:
@@ -131,6 +138,11 @@ class Operator:
             os.truncate(path, random.randrange(path.stat().st_size + 1))
             if random.getrandbits(1):
                 path.rename(f"{path}.partial")
+
+    def _require_run(self, event: Row) -> None:
+        directory = Path(self._cluster["nodes"][event["node"]]["data_directory"])
+        if not any(directory.glob("runs/*.run")):
+            raise RuntimeError(f"{directory} has no saved run at the event {event}")
 
     def _publish_revision(self, event: Row) -> None:
         self._run_command("init", "--renew-certificates", f"--output={self._config_path.parent}")

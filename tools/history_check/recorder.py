@@ -12,10 +12,12 @@ from functools import partial
 from pathlib import Path
 
 from .clients import Clients, read_clock_us
+from .commands import CommandRunner
 from .followers import Followers
 from .history import Fault, History, Row, Setup
 from .operator_actions import Operator
 from .prefixes import select_sample_prefix
+from .route_tables import RouteImporter
 from .scenario import list_link_events, list_testbed_events, read_scenario, read_table
 from .scenario import write_testbed_scenario
 from .truth import read_true_arrivals, read_true_flows
@@ -121,13 +123,20 @@ def record_clients(
     setup = build_setup(scenario, cluster)
     clients = Clients(cluster, setup)
     with ExitStack() as cleanup:
-        operator = Operator(program, cluster, cleanup)
+        runner = CommandRunner(program, Path(cluster["config_path"]), clients.operations)
+        importer = RouteImporter(runner, setup)
+        if (first_import := importer.import_table(setup.first_epoch - 1)).status != 200:
+            raise RuntimeError(f"the first route import failed: {first_import.body}")
+        operator = Operator(program, cluster, cleanup, runner)
         followers = Followers(program, cluster, setup, has_export=has_dump)
+        followers.add_hunt()
         cleanup.callback(followers.stop_processes)
         follower_loops = [partial(followers.run_followers, clients.stop_event)] * retains_all_epochs
         with clients.start_loops(
             has_dump,
             *follower_loops,
+            *(partial(clients.run_traffic_reader, index) for index in range(setup.collector_count)),
+            partial(importer.run_importer, clients),
             partial(clients.run_event_reader, run_directory / "router-events.jsonl"),
             partial(clients.run_token_client, operator.create_token()),
             partial(operator.apply_events, scenario["event"], clients.stop_event),
@@ -137,6 +146,7 @@ def record_clients(
             clients.operations += followers.collect_output()
         recovery_us = read_clock_us()
         clients.read_all_epochs(has_dump)
+        clients.read_each_collector(clients.read_final_traffic_views)
         if retains_all_epochs:
             clients.read_whole_run()
         if has_dump and retains_all_epochs:

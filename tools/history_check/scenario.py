@@ -10,6 +10,8 @@ A scenario may name several routers or collectors with `*`, and has further kind
     repair        node                             Reads all its rows, which finds the flipped bits.
     tear_indexes  node                             Truncates index files, as a crash can.
     publish                                        Renews all certificates in a new revision.
+    publish_copies                                 Publishes from two directories at once.
+    require_run   node                             Ends the check unless it has compacted an hour.
 """
 
 import csv
@@ -23,6 +25,7 @@ from .history import REPLICAS_PER_SHARD, Row
 
 RESTART_SECONDS = 0.2
 OPERATOR_KINDS = "revoke_token add_shard flip_bits repair tear_indexes publish".split()
+OPERATOR_KINDS += ["publish_copies", "require_run"]
 
 
 def read_table(path: str) -> list[Row]:
