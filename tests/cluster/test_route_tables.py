@@ -36,13 +36,15 @@ class RouteCluster:
         self.collectors.initialize_deployment("--collectors", *["127.0.0.1"] * 6)
         self.config_path = self.collectors.get_config_path()
         self.replicas = [stack.enter_context(ExitStack()) for _ in range(6)]
+        self.process_ids = {}
         self.start_replicas(*range(6))
 
     def start_replicas(self, *indexes):
         log_paths = [self.collectors.directory / f"collector-{index}.log" for index in indexes]
         for index, log_path in zip(indexes, log_paths):
             log_path.unlink(missing_ok=True)
-            self.replicas[index].enter_context(self.collectors.run_replica(index))
+            replica = self.collectors.run_replica(index)
+            self.process_ids[index] = self.replicas[index].enter_context(replica)
         wait_until(lambda: all("caught up" in path.read_text() for path in log_paths))
 
     def get_url(self, index):

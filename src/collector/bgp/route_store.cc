@@ -51,15 +51,18 @@ std::shared_ptr<const RouteCatalog> RouteStore::read_catalog() {
   std::unique_lock lock(catalog_mutex_);
   if (digest == partition_digest_) return catalog_;
   lock.unlock();
-  std::vector<StoredObject> objects = store_.read_matching_objects(
+  const std::vector<StoredObject> objects = store_.read_matching_objects(
       kPermanentEpoch, ObjectKind::kRouteTable,
       [](const ObjectId& id) { return id.sequence != kContentSequence; });
-  // Concurrent writers may use one sequence number. The object id then decides, on every replica.
-  std::ranges::stable_sort(objects, {}, [](const StoredObject& item) { return item.id.sequence; });
   std::vector<pb::RouteCatalogEntry> entries;
   for (const StoredObject& object : objects) {
     entries.push_back(parse_proto<pb::RouteCatalogEntry>(object.content.view()));
   }
+  // A failed write can appear after a confirmed one with its sequence number, and must precede it.
+  // With equal times, the object id decides on every replica.
+  std::ranges::stable_sort(entries, {}, [](const pb::RouteCatalogEntry& entry) {
+    return std::pair(entry.sequence(), entry.import_time_us());
+  });
   const auto catalog = std::make_shared<const RouteCatalog>(std::move(entries));
   lock.lock();
   partition_digest_ = digest;
@@ -84,7 +87,8 @@ std::vector<SharedBytes> RouteStore::read_contents(std::span<const uint64_t> con
   return contents;
 }
 
-pb::RouteCatalogEntry RouteStore::import_table(const RouteImport& import, int64_t now_us) {
+pb::RouteCatalogEntry RouteStore::import_table(const RouteImport& import, int64_t now_us,
+                                               const std::function<void()>& check_client) {
   const std::lock_guard lock(write_mutex_);
   const RouteTable table = decode_route_table(import.table);
   if (table.routes.size() > max_route_count_) {
@@ -114,6 +118,7 @@ pb::RouteCatalogEntry RouteStore::import_table(const RouteImport& import, int64_
   if (catalog->list_chain(entry.table_hash()).empty()) {
     write_content(*catalog, table, std::string(import.table), entry);
   }
+  check_client();
   append_entry(*catalog, now_us, entry);
   return entry;
 }
@@ -154,7 +159,8 @@ void RouteStore::write_content(const RouteCatalog& catalog, const RouteTable& ta
   entry.set_content_bytes(content.content.size());
 }
 
-void RouteStore::remove_table(int64_t time_us, int64_t now_us) {
+void RouteStore::remove_table(int64_t time_us, int64_t now_us,
+                              const std::function<void()>& check_client) {
   const std::lock_guard lock(write_mutex_);
   const auto catalog = read_catalog();
   // A client that has lost the answer repeats its request.
@@ -166,6 +172,7 @@ void RouteStore::remove_table(int64_t time_us, int64_t now_us) {
   pb::RouteCatalogEntry entry;
   entry.set_time_us(time_us);
   entry.set_is_removal(true);
+  check_client();
   append_entry(*catalog, now_us, entry);
 }
 

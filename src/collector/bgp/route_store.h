@@ -1,6 +1,7 @@
 // Route tables as saved objects of one shard. See docs/formats/route-table.md.
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <mutex>
 #include <span>
@@ -34,8 +35,11 @@ class RouteStore {
   std::vector<SharedBytes> read_contents(std::span<const uint64_t> content_hashes);
 
   // Both throw InputError, and then change nothing. Repeating an import changes nothing either.
-  pb::RouteCatalogEntry import_table(const RouteImport& import, int64_t now_us);
-  void remove_table(int64_t time_us, int64_t now_us);
+  // `check_client` runs just before the entry is saved, and throws if the client has given up.
+  pb::RouteCatalogEntry import_table(
+      const RouteImport& import, int64_t now_us, const std::function<void()>& check_client = [] {});
+  void remove_table(
+      int64_t time_us, int64_t now_us, const std::function<void()>& check_client = [] {});
 
  private:
   // Saves `table` or its changes from the last import, and completes `entry`.

@@ -1,4 +1,5 @@
 #include "collector/billing/billing_routes.h"
+#include "collector/api/client_check.h"
 
 #include <xxhash.h>
 
@@ -191,12 +192,6 @@ ApiRoute make_version_route(BillingService& service) {
           .summary = "The number of saved registrations and closings",
           .handle = handle,
           .response_description = "version, for the parameter expected_version"};
-}
-
-void check_client_connected(const ApiRequest& request) {
-  if (!request.confirm_connection()) {
-    throw UnavailableError("the client closed the connection or is unreachable; nothing was saved");
-  }
 }
 
 // The registry's shard can only check the connection of this collector, so a registration without

@@ -2,6 +2,7 @@
 
 #include <nlohmann/json.hpp>
 
+#include "collector/api/client_check.h"
 #include "collector/api/table_writer.h"
 #include "collector/bgp/route_service.h"
 #include "common/base/heap.h"
@@ -64,14 +65,14 @@ struct RouteTableEndpoint {
     }
     RouteStore* store = context.routes->find_store();
     if (store == nullptr) {
-      context.fetch_from_shard(kRouteTableShard, set_table_time(request, import.time_us));
+      forward_change(request, import.time_us);
     } else {
       if (store->read_catalog()->get_entries().empty() && !has_upgraded_replicas()) {
         throw UnavailableError(
             "the first import needs all three collectors of shard {}, with a release after 0.6.0",
             kRouteTableShard);
       }
-      store->import_table(import, now_us);
+      store->import_table(import, now_us, [&] { check_client_connected(request); });
       trim_heap(SIZE_MAX);
     }
     return describe_tables(*context.routes->read_catalog(), format, import.time_us);
@@ -80,10 +81,8 @@ struct RouteTableEndpoint {
   ApiResponse remove_table(const ApiRequest& request) const {
     const int64_t time_us = parse_table_time(request, context.get_time_us());
     RouteStore* store = context.routes->find_store();
-    if (store == nullptr) {
-      return {context.fetch_from_shard(kRouteTableShard, set_table_time(request, time_us))};
-    }
-    store->remove_table(time_us, context.get_time_us());
+    if (store == nullptr) return {forward_change(request, time_us)};
+    store->remove_table(time_us, context.get_time_us(), [&] { check_client_connected(request); });
     return {"{}"};
   }
 
@@ -109,9 +108,11 @@ struct RouteTableEndpoint {
     return {response.SerializeAsString(), kProtobufType};
   }
 
-  static ApiRequest set_table_time(ApiRequest request, int64_t time_us) {
+  // kRouteTableShard can only check the connection of this collector.
+  std::string forward_change(ApiRequest request, int64_t time_us) const {
+    check_client_connected(request);
     request.parameters.find("time")->second = format_time(time_us);
-    return request;
+    return context.fetch_from_shard(kRouteTableShard, request);
   }
 };
 

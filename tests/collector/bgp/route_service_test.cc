@@ -91,6 +91,41 @@ TEST_F(RouteServiceTest, EachEpochHasTheRoutesOfItsTable) {
   EXPECT_GT(std::ranges::count_if(store_.read_catalog()->get_entries(), is_whole), 2);
 }
 
+// The failed import is on one replica, which returns after the confirmed import.
+TEST_F(RouteServiceTest, FailedImportNeverReplacesALaterConfirmedOne) {
+  for (int round = 0; round < 20; ++round) {
+    std::array<MemoryObjectStore, 2> replicas;
+    uint64_t confirmed_hash = 0;
+    for (int64_t now_us = 1; MemoryObjectStore & replica : replicas) {
+      RouteMap routes;
+      change_routes(random_, 10, routes);
+      const std::string table = encode_route_table(make_route_table(routes));
+      confirmed_hash =
+          RouteStore(replica).import_table({table, kSecondUs, kSecondUs}, now_us++).table_hash();
+    }
+    for (const StoredObject& object :
+         replicas[0].read_quorum_objects(kPermanentEpoch, {ObjectKind::kRouteTable})) {
+      replicas[1].write_quorum(object);
+    }
+    const auto catalog = RouteStore(replicas[1]).read_catalog();
+    ASSERT_EQ(catalog->get_entries().size(), 2);
+    EXPECT_EQ(catalog->get_tables().at(kSecondUs)->table_hash(), confirmed_hash);
+  }
+}
+
+TEST_F(RouteServiceTest, ChangeOfADisconnectedClientIsNotSaved) {
+  RouteMap routes;
+  change_routes(random_, 10, routes);
+  const int64_t time_us = import_routes(store_, routes, kFirst).time_us();
+  const std::string revision = store_.read_catalog()->get_revision();
+  const auto check_client = [] { throw UnavailableError("the client closed the connection"); };
+  change_routes(random_, 10, routes);
+  const std::string table = encode_route_table(make_route_table(routes));
+  EXPECT_THROW(store_.import_table({table, time_us, kSecondUs}, 2, check_client), UnavailableError);
+  EXPECT_THROW(store_.remove_table(time_us, 2, check_client), UnavailableError);
+  EXPECT_EQ(store_.read_catalog()->get_revision(), revision);
+}
+
 TEST_F(RouteServiceTest, StoredBytesFollowTheChanges) {
   RouteMap routes;
   change_routes(random_, 5000, routes);
