@@ -1,4 +1,4 @@
-"""Runs `query --follow`, `export --follow` and `watch` as clients, and checks their whole output."""
+"""Runs `query --follow`, `export --follow` and `watch` as clients, and checks their output."""
 
 import json
 import random
