@@ -13,7 +13,7 @@ built and ran nothing. The numbers are those of the list of known defects.
 | 36 | A full part pool drops packets | [Merge internals](../docs/internals/merge.md) | [The choice of parts](counter-proofs.md#where-to-split) was improved. | **Lost data, with a fix left to try** |
 | 37 | Some bypasses leave no gap | [Live capture](../docs/live-capture.md#limits) | The comparison with the driver's counters was built. None was found for the remaining cases. | **A wrong answer, with fixes left to try** |
 | 38 | Packets count twice outside the assumptions | [Guarantees](../docs/guarantees.md#assumptions) | None was found. [Counter proofs](counter-proofs.md#which-proofs) only derives the assumptions. | **A wrong answer, with fixes left to try for two causes** |
-| 41 | Routers before 0.4 lose bytes in mixed epochs | [Compatibility](../docs/internals/compatibility.md) | [One rule](counter-proofs.md#what-is-still-lost) nearly halves the loss, by calculation. Two others can overcount. | Old records lack the TTLs that a proof needs. No fix is left. |
+| 41 | Routers before 0.4 lose bytes in mixed epochs | [Compatibility](../docs/formats/compatibility.md) | [One rule](counter-proofs.md#what-is-still-lost) nearly halves the loss, by calculation. Two others can overcount. | Old records lack the TTLs that a proof needs. No fix is left. |
 | 43 | Connection floods, open metrics and `CAP_PERFMON` | [Monitoring](../docs/monitoring.md), [security](../docs/security.md). The [API](../docs/api.md) states the connection limit, but not the delay. | The [accept loop](library-audit.md) was replaced. [Dropping the capability](operator-trials.md) failed (`68f66f8`). None for the metrics. | No answer is wrong, and no data is lost. |
 
 ## Fixes left to try

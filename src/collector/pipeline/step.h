@@ -1,4 +1,4 @@
-// A step keeps one kind of derived data current. See docs/internals/pipeline.md.
+// A step keeps one kind of derived data current. See docs/internals/architecture.md.
 #pragma once
 
 #include <array>
