@@ -11,17 +11,13 @@
 namespace flowstitch::collector {
 namespace {
 
-// The writer has hashed the records while it decoded them. They are decoded again only if it has
-// read other bytes, such as those of a restored batch.
-RunBatch describe_stored_batch(std::string_view content, const RunBatch& listed) {
+// The writer has its own decoder of batches, and hashes what that returns. Only a hash from
+// BatchReader::read_records can therefore reveal a fault in it.
+RunBatch describe_stored_batch(std::string_view content) {
   const BatchReader reader(content);
   RunBatch batch{.info = reader.get_info(),
                  .record_count = reader.get_record_count(),
                  .has_ttls = reader.has_ttls()};
-  if (reader.get_content_checksum() == listed.checksum) {
-    batch.record_hash = listed.record_hash;
-    return batch;
-  }
   reader.load_all_sections();
   // Each record allocates its parts, so all blocks share the records.
   std::vector<FlowRecord> records(std::min<size_t>(kBlockSize, batch.record_count));
@@ -61,9 +57,8 @@ void compare_batch(LocalStore& store, const RunBatch& listed,
   if (!record || (record->content.empty() && !saved_batches.contains(id))) {
     throw UnavailableError("cannot verify a run until {} is restored", format_object_id(id));
   }
-  const RunBatch expected = record->content.empty()
-                                ? saved_batches.at(id)
-                                : describe_stored_batch(record->content.view(), listed);
+  const RunBatch expected = record->content.empty() ? saved_batches.at(id)
+                                                    : describe_stored_batch(record->content.view());
   if (std::tie(listed.info, listed.record_hash, listed.record_count, listed.has_ttls) !=
       std::tie(expected.info, expected.record_hash, expected.record_count, expected.has_ttls)) {
     throw CorruptDataError("a new run has other records than {}", format_object_id(id));

@@ -43,9 +43,7 @@ uint64_t hash_run_epoch(uint64_t hash, const RunEpoch& epoch);
 struct RunBatch {
   BatchInfo info;
   uint64_t record_hash = 0;  // The sum of hash_batch_record over its records.
-  // These two are of the content from which the writer has computed record_hash.
-  uint64_t size = 0;
-  uint64_t checksum = 0;  // A result of BatchReader::get_content_checksum.
+  uint64_t size = 0;         // Of its content.
   uint32_t record_count = 0;
   // 0 for batch format 1. Merge has other rules for it, so a restored batch cannot replace it.
   uint32_t has_ttls = 0;

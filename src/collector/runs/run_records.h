@@ -12,7 +12,7 @@
 namespace flowstitch::collector {
 
 // Decodes the whole run. Throws unless it holds exactly the records that the writer read from each
-// of its batches, and all orders are sorted and have the same rows.
+// of its batches, all orders are sorted and have the same rows, and the flows add up to the totals.
 void verify_run(const Run& run, const ThreadOptions& threads = {},
                 const std::stop_token& cancellation = {});
 

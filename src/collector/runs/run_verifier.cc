@@ -48,6 +48,8 @@ class RowVerifier {
 
   uint64_t row_hash = 0;  // Of the values that all orders have.
   uint64_t large_row_hash = 0;
+  uint64_t flow_count = 0;  // This and the next member are of the order by server.
+  uint64_t flow_bytes = 0;
 
  private:
   template <int kIpVersion>
@@ -59,6 +61,8 @@ class RowVerifier {
     bool is_invalid = false;
     uint64_t hash_sum = 0;
     uint64_t large_hash_sum = 0;
+    uint64_t block_flow_count = 0;
+    uint64_t block_flow_bytes = 0;
     for (uint32_t row = 0, row_count = decoder.get_row_count(); row < row_count; ++row) {
       const NumericAddress& leading = columns.addresses[columns.leading_indexes[row]];
       const NumericAddress& peer = columns.addresses[columns.peer_indexes[row]];
@@ -97,6 +101,9 @@ class RowVerifier {
       if (!is_by_server) continue;
 
       if (is_large_record(columns.bytes[row], values[kAddedBytes])) large_hash_sum += hash;
+      const bool is_flow = (columns.types[row] & kSecondaryBit) == 0;
+      block_flow_count += is_flow;
+      block_flow_bytes += is_flow * columns.bytes[row];
       const size_t batch = batches_.find_batch(columns, row);
       const bool is_same_batch = std::exchange(previous_batch_, batch) == batch;
       repeat_count_ = (repeat_count_ + 1) * (is_same_batch & is_repeated);
@@ -114,6 +121,8 @@ class RowVerifier {
     last_key = previous_key;
     row_hash += is_counted * hash_sum;
     large_row_hash += is_counted * large_hash_sum;
+    flow_count += is_counted * block_flow_count;
+    flow_bytes += is_counted * block_flow_bytes;
   }
 
   const RunOrder order_;
@@ -136,6 +145,8 @@ void verify_run(const Run& run, const ThreadOptions& threads, const std::stop_to
                            std::vector<uint64_t>(batches.get_batches().size()));
   std::array<std::atomic<uint64_t>, kRunOrders.size()> row_hashes{};
   std::atomic<uint64_t> large_row_hash = 0;
+  std::atomic<uint64_t> flow_count = 0;
+  std::atomic<uint64_t> flow_bytes = 0;
   for (const RunOrder order : kRunOrders) {
     const std::vector<StripeEntry> stripes = run.list_stripes(order);
     const size_t task_count = std::min(threads.thread_count, stripes.size());
@@ -153,10 +164,18 @@ void verify_run(const Run& run, const ThreadOptions& threads, const std::stop_to
       }
       row_hashes[static_cast<size_t>(order)] += verifier.row_hash;
       large_row_hash += verifier.large_row_hash;
+      flow_count += verifier.flow_count;
+      flow_bytes += verifier.flow_bytes;
     });
   }
   if (row_hashes[0] != row_hashes[1] || row_hashes[2] != large_row_hash)
     throw CorruptDataError("the orders of a run have different rows");
+  for (const RunEpoch& epoch : run.get_epochs()) {
+    flow_count -= epoch.flow_count;
+    flow_bytes -= epoch.flow_bytes;
+  }
+  if (flow_count != 0 || flow_bytes != 0)
+    throw CorruptDataError("the flows of a run do not add up to the totals of its epochs");
   for (size_t index = 0; const RunBatch& batch : batches.get_batches()) {
     uint64_t hash = 0;
     for (const std::vector<uint64_t>& hashes : batch_hashes) hash += hashes[index];

@@ -126,7 +126,6 @@ SourceBatch::SourceBatch(const EpochRows& epoch, size_t index) : epoch_(epoch), 
   const BatchReader reader = open_reader();
   description_ = {.info = reader.get_info(),
                   .size = epoch.batches[index].content.size(),
-                  .checksum = reader.get_content_checksum(),
                   .record_count = reader.get_record_count(),
                   .has_ttls = reader.has_ttls()};
   for (size_t earlier = index;

@@ -28,7 +28,6 @@ class BatchReader {
 
   const BatchInfo& get_info() const { return info_; }
   uint32_t get_record_count() const { return record_count_; }
-  uint64_t get_content_checksum() const { return sections_.get_table_checksum(); }
   bool has_ttls() const { return sections_.get_version() != kLegacyBatchVersion; }
 
   const AddressDictionary& get_sources() const {

@@ -62,7 +62,6 @@ SectionReader::SectionReader(std::string_view bytes, const SectionFormat& format
       load_value<Trailer>(copy_bytes(bytes.substr(bytes.size() - sizeof(Trailer))).data());
   bytes.remove_suffix(sizeof(Trailer));
   section_count_ = trailer.section_count;
-  table_checksum_ = trailer.table_checksum;
   if (section_count_ > (bytes.size() - sizeof format) / sizeof(SectionEntry)) {
     throw CorruptDataError("section_count {} exceeds the file size", section_count_);
   }

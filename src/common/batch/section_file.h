@@ -46,8 +46,6 @@ class SectionReader {
 
   uint32_t get_version() const { return version_; }
   size_t get_section_count() const { return section_count_; }
-  // Covers the sizes and checksums of all sections.
-  uint64_t get_table_checksum() const { return table_checksum_; }
   // Verifies the checksum of the section on every call. Only the constructor and copies are safe
   // while a mapped file becomes unreadable.
   std::string_view read_section(size_t index) const;
@@ -64,7 +62,6 @@ class SectionReader {
   std::string_view content_;  // Everything before the section table.
   std::shared_ptr<const std::string> table_;
   size_t section_count_ = 0;
-  uint64_t table_checksum_ = 0;
   uint32_t version_ = 0;
   std::shared_ptr<std::forward_list<std::string>> copies_;
 };

@@ -1,4 +1,6 @@
 #include "collector/replication/future_epochs.h"
+#include "collector/runs/run_records.h"
+#include "common/batch/batch_reader.h"
 #include "common/protocol/object_ids.h"
 #include "tests/collector/compaction/compacting_shard.h"
 #include "tests/support/run_candidates.h"
@@ -95,6 +97,40 @@ TEST_F(CompactionTest, RefusesACandidateWithOtherRecords) {
   run_for(5 * kSecondUs);
   EXPECT_TRUE(disks[0].list_directory(kRunDirectory).empty());
   EXPECT_EQ(disks[0].get_used_bytes(get_test_candidate_path(kPeriodStart)), 0);
+  EXPECT_TRUE(has_all_records(0));
+}
+
+// The writer reads the header of each stored batch, but decodes other records for the second one,
+// as it would with a fault in its decoder. Its rows then agree with its own record hash.
+TEST_F(CompactionTest, RefusesACandidateWhoseWriterHasDecodedOtherRecords) {
+  std::string bytes;
+  const RunSink sink = [&](std::string_view part) { bytes += part; };
+  std::vector<RunInput> runs;
+  for (const MergeInput& input : read_test_inputs(get_store(0), kPeriodStart, kPeriodStart + 2)) {
+    const MergedEpoch merged(input, SharedBytes(merge_epoch(input, kShardTiming, {})));
+    EpochRows rows = describe_epoch_rows(merged, kShardTiming);
+    std::vector<StoredObject> batches(rows.batches.begin(), rows.batches.end());
+    const std::vector<FlowRecord> records = decode_batch(batches[1].content.view());
+    const SharedBytes altered(encode_batch(BatchReader(batches[1].content.view()).get_info(),
+                                           records.size(), [&](uint32_t index, FlowRecord& record) {
+                                             record = records[index];
+                                             record.tcp_flags ^= index == 0;
+                                           }));
+    rows.batches = batches;
+    rows.list_changed_rows = [&, list_rows = rows.list_changed_rows](size_t index) {
+      batches[1].content = altered;
+      return list_rows(index);
+    };
+    write_epoch_run(rows, {}, sink);
+    const RunFilePointer file = make_memory_run_file(SharedBytes(std::exchange(bytes, {})));
+    runs.push_back({std::make_shared<const collector::Run>(file), {input.get_epoch()}});
+  }
+  merge_runs(runs, {}, sink);
+  ASSERT_NO_THROW(verify_run(collector::Run(make_memory_run_file(SharedBytes(bytes)))));
+  for (MemoryDisk& disk : disks) save_test_candidate(disk, kPeriodStart, bytes);
+  run_for(5 * kSecondUs);
+  EXPECT_EQ(disks[0].get_used_bytes(get_test_candidate_path(kPeriodStart)), 0);
+  EXPECT_EQ(count_batches(0), kPeriodBatchCount);
   EXPECT_TRUE(has_all_records(0));
 }
 

@@ -397,5 +397,24 @@ TEST_F(RunTest, VerificationFindsChangedRowsInValidPages) {
   EXPECT_GT(error_count, kRoundCount * 9 / 10);
 }
 
+// The record hashes do not cover which records represent flows, or what merge has added to them.
+TEST_F(RunTest, VerificationFindsRowsThatDisagreeWithTheTotalsOfTheirEpoch) {
+  const RunPointer run = write_three_epochs(500);
+  const std::string payload =
+      read_payload(run->get_file(), 0, bytes_.size() / kRunPageSize * kPagePayloadSize);
+  const RunEpoch& epoch = run->get_epochs()[1];
+  const size_t epoch_offset = payload.rfind({reinterpret_cast<const char*>(&epoch), sizeof epoch});
+  ASSERT_NE(epoch_offset, std::string::npos);
+  for (const size_t offset : {offsetof(RunEpoch, flow_count), offsetof(RunEpoch, flow_bytes)}) {
+    std::string changed = payload;
+    changed[epoch_offset + offset] ^= 1;
+    std::string bytes;
+    const RunSink sink = [&](std::string_view pages) { bytes += pages; };
+    PageWriter(run->get_file().get_tag(), sink).append_payload(changed);
+    const RunPointer changed_run = open_bytes(bytes);
+    EXPECT_THROW(verify_run(*changed_run), CorruptDataError) << offset;
+  }
+}
+
 }  // namespace
 }  // namespace flowstitch::collector
