@@ -6,9 +6,11 @@
 #include <algorithm>
 #include <atomic>
 #include <future>
+#include <system_error>
 #include <vector>
 
 #include "common/base/background_pause.h"
+#include "common/base/error.h"
 #include "common/base/snapshot_scope.h"
 
 namespace flowstitch {
@@ -41,8 +43,12 @@ void run_tasks(size_t task_count, const ThreadOptions& options,
   const size_t thread_count = std::min(options.thread_count, task_count);
   if (thread_count == 1 && options.nice_increment == 0) return run_thread(0);
   std::vector<std::future<void>> threads;
-  for (size_t index = 0; index < thread_count; ++index) {
-    threads.push_back(std::async(std::launch::async, run_thread, index));
+  try {
+    for (size_t index = 0; index < thread_count; ++index)
+      threads.push_back(std::async(std::launch::async, run_thread, index));
+  } catch (const std::system_error& error) {
+    if (threads.empty() && options.nice_increment == 0) return run_thread(0);
+    if (threads.empty()) throw UnavailableError("cannot start a thread: {}", error.what());
   }
   for (std::future<void>& thread : threads) thread.get();
 }

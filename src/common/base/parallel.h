@@ -18,7 +18,9 @@ size_t get_usable_core_count(size_t limit);
 void lower_thread_priority(int nice_increment);
 
 // Runs each task in [0, task_count) on one of the threads [0, options.thread_count) and waits for
-// them. The first exception cancels the tasks that have not started and is rethrown.
+// them. The first exception cancels the tasks that have not started and is rethrown. At the
+// system's limit of threads it uses fewer. If none can start, the caller runs the tasks, or with a
+// nice_increment gets an UnavailableError.
 void run_tasks(size_t task_count, const ThreadOptions& options,
                const std::function<void(size_t task_index, size_t thread_index)>& run_task);
 
