@@ -142,7 +142,7 @@ class CollectorApi final : public ApiServices {
       steps.insert(steps.end(), group.begin(), group.end());
     }
     for (Step& step : steps) {
-      if (step.worker != Worker::kIndex) continue;
+      if (step.worker != Worker::kEpochIndex && step.worker != Worker::kHourIndex) continue;
       step.run_task = [&close_pause, run_task = step.run_task](const StepTask& task) {
         close_pause.wait_for_end(task.stop);
         const PauseScope scope(&close_pause);

@@ -20,13 +20,14 @@ enum class Worker {
   kRetention,
   kSummary,  // This worker and the later ones have a lower priority than queries.
   kTotals,
-  kIndex,
+  kEpochIndex,
+  kHourIndex,
   kLongTerm,
 };
 
-inline constexpr std::array kWorkers = {Worker::kReport,    Worker::kMerge,   Worker::kByteCount,
-                                        Worker::kRetention, Worker::kSummary, Worker::kTotals,
-                                        Worker::kIndex,     Worker::kLongTerm};
+inline constexpr std::array kWorkers = {Worker::kReport,     Worker::kMerge,     Worker::kByteCount,
+                                        Worker::kRetention,  Worker::kSummary,   Worker::kTotals,
+                                        Worker::kEpochIndex, Worker::kHourIndex, Worker::kLongTerm};
 
 // One run of a step, for the epochs [first, last]. They may have no objects.
 struct StepTask {
