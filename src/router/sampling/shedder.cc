@@ -62,6 +62,7 @@ uint64_t Shedder::measure_large_flow_bytes(const FlowTable& table) {
 SlotIndex Shedder::admit_large_flow(FlowTable& table, const FlowKey& key, ContextIndex context,
                                     FlowHash hash, uint32_t version, const FloodStatus* flood) {
   LargeFlowReserve& reserve = get_reserve(flood);
+  if (!reserve.is_enabled()) return kNoSlot;  // Its share of a small table is no slot.
   const uint64_t missed_bytes = reserve.get_sampling_interval();
   while (table.is_full() && !reserve.is_full() && threshold_ > 0) lower_any_threshold(table, 0);
   if (reserve.is_full()) evict_record(table, reserve.remove_smallest_record(table));

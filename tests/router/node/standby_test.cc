@@ -320,6 +320,26 @@ TEST_F(LargeFlowRangeTest, ARestartedProcessKeepsTheRanges) {
   EXPECT_EQ(list_exported_flows(), list_flows(make_eighths(0, 4), kLargeFlowCount));
 }
 
+// A reserve is a share of the table, so a table of fewer than ten slots has none.
+TEST_F(LargeFlowRangeTest, KeepsARemainingBudgetThatIsTooSmallForAReserve) {
+  uint32_t version_number = 0;
+  for (const auto& [start_ms, earlier_flow_count] : {std::pair(4000L, 95U), {12'000L, 100U}}) {
+    start_router(start_ms, {});
+    send_versions(start_ms, {make_version(++version_number, get_all_hashes())});
+    add_packets({start_ms + 100}, earlier_flow_count);
+    router_->stop_recording((start_ms + 500) * kMillisecondUs);
+
+    start_router(start_ms + 1000, stop_record_);
+    Version version = make_version(++version_number, make_eighths(0, 2));
+    version.large_flow_ranges = make_eighths(2, 4);
+    send_versions(start_ms + 1000, {version});
+    add_packets({start_ms + 1100}, kFlowCount);
+    add_large_flows(start_ms + 1200);
+    run_tick(start_ms + 4000);
+    EXPECT_EQ(list_exported_flows().size(), record_budget_ - earlier_flow_count);
+  }
+}
+
 TEST_F(StandbyTest, ACrashDiscardsStandbyEntriesButNotGrantedOnes) {
   start_recording(1000);
   send_versions(5500, {make_version(2, make_eighths(0, 3))});
