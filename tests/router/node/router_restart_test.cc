@@ -1,3 +1,6 @@
+#include <map>
+#include <set>
+
 #include "tests/router/node/router_fixture.h"
 
 namespace flowstitch::router {
@@ -56,6 +59,54 @@ TEST_F(RouterTest, ContinuesTheRecordsOfACrashedProcessWithItsVersionsAndHashKey
   EXPECT_EQ(get_manifest(0).measurement().contexts().at(0).packet_count(), 200);
   ASSERT_EQ(get_records(0).size(), 100);
   for (const FlowRecord& record : get_records(0)) EXPECT_EQ(record.sum_parts().packets, 2);
+}
+
+// Each process gains a quarter of the hash space, evicts from it after its last version, and
+// crashes.
+TEST_F(RouterTest, TwoCrashesKeepTheEvictionsOfEachProcessApart) {
+  const auto make_quarters = [](uint64_t count) {
+    return HashRanges{{0, count * kHashSpaceSize / 4}};
+  };
+  std::map<uint32_t, int64_t> times_ms;  // Of each flow's only packet.
+  const auto add_flows = [&](int64_t time_ms, const HashRanges& ranges, int count) {
+    for (uint32_t flow = 0; count > 0; ++flow) {
+      if (!is_in_ranges(flow, ranges) || !times_ms.try_emplace(flow, time_ms).second) continue;
+      source_.traffic.add_packet(time_ms * kMillisecondUs, flow);
+      --count;
+    }
+  };
+  record_budget_ = 1000;
+  start_router(0, {});
+  send_versions(0, {{1, make_quarters(1)}});
+  send_versions(200, {{2, make_quarters(2), 200}});
+  add_flows(300, subtract_ranges(make_quarters(2), make_quarters(1)), 400);
+  add_flows(400, make_quarters(1), 601);
+  run_tick(1000);
+  start_router(1500, {});
+  send_versions(1700, {{3, make_quarters(3), 1700}});
+  add_flows(1800, subtract_ranges(make_quarters(3), make_quarters(2)), 200);
+  run_tick(2500);
+  start_router(3000, {});
+  run_tick(4000);
+
+  std::set<int64_t> eviction_ends_ms;
+  std::set<FlowKey> keys;
+  for (const FlowRecord& record : get_records(0)) keys.insert(record.key);
+  for (const Claim& claim : decode_claims(get_manifest(0))) {
+    if (claim.retained_share == 0) {
+      eviction_ends_ms.insert(claim.end_us / kMillisecondUs);
+      EXPECT_EQ(claim.range.begin < kHashSpaceSize / 2, claim.end_us <= kSecondUs);
+    }
+    for (const auto& [flow, time_ms] : times_ms) {
+      const FlowHash hash = FlowHasher(kTestHashKey).hash_key(make_flow_key(flow));
+      const int64_t time_us = time_ms * kMillisecondUs;
+      const bool is_claimed = contains_hash({claim.range}, hash.position) &&
+                              claim.begin_us <= time_us && time_us < claim.end_us &&
+                              hash.priority < claim.retained_share * kHashSpaceSize;
+      EXPECT_TRUE(!is_claimed || keys.contains(make_flow_key(flow))) << flow;
+    }
+  }
+  EXPECT_EQ(eviction_ends_ms, (std::set<int64_t>{1000, 2500}));
 }
 
 TEST_F(RouterTest, AfterAResetOfTheClockTheFutureEpochOfACrashedProcessIsNotExported) {
