@@ -57,9 +57,30 @@ Topology make_random_grid(RouterId side, uint32_t seed) {
   return topology;
 }
 
+// The first and last third of the rows are areas, whose borders are the rows next to the backbone.
+void add_areas(RouterId side, Topology& topology) {
+  const int top_border = side / 3;
+  const int bottom_border = side - 1 - top_border;
+  for (Link& link : topology.links) {
+    const int row = link.source / side;
+    const int other_row = link.target / side;
+    const AreaId area = std::min(row, other_row) < top_border      ? 1
+                        : std::max(row, other_row) > bottom_border ? 2
+                                                                   : kBackboneArea;
+    link.areas = {{area, link.weight, row == top_border || row == bottom_border}};
+  }
+}
+
 TEST(PathGroup, WalksAreTheRoutedPathsAndShareSteps) {
-  for (uint32_t seed = 0; seed < 3; ++seed) {
-    const Topology topology = make_random_grid(14, seed);
+  for (uint32_t seed = 0; seed < 12; ++seed) {
+    Topology topology = make_random_grid(14, seed);
+    if (seed % 2 == 1) add_areas(14, topology);
+    if (seed % 4 >= 2) {
+      for (Link& link : topology.links) link.is_source_overloaded = link.source % 11 == seed % 11;
+    }
+    if (seed % 3 == 2) {
+      for (Link& link : topology.links) link.is_up = (link.source < 42) == (link.target < 42);
+    }
     PathEndpoints endpoints{.local_routers = {1}};
     for (RouterId router = 0; router < topology.get_router_count(); ++router) {
       if (router % 5 != 0) endpoints.edge_routers.push_back(router);
