@@ -14,6 +14,7 @@ class CollectorProcesses(Collectors):
         return ["--config", self.get_config_path(), "--url", url]
 
     def try_client(self, *arguments):
-        """The output of a client command against collector 0; empty if it cannot answer yet."""
+        """The output of a client command against collector 0; empty if the command fails."""
         command = [PROGRAM, *arguments, *self.get_client_options(0)]
-        return subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=60).stdout
+        result = subprocess.run(command, stdout=subprocess.PIPE, text=True, timeout=60)
+        return result.stdout if result.returncode == 0 else ""

@@ -109,6 +109,9 @@ class HttpClient::Implementation {
 
   void check_success(ErrorCode error) {
     if (!error) return;
+    if (error == asio::ssl::error::stream_truncated) {
+      throw UnavailableError("{} failed: the server has closed the connection", description_);
+    }
     const long verify_result = SSL_get_verify_result(stream_->native_handle());
     throw UnavailableError("{} failed: {}", description_,
                            verify_result == X509_V_OK
@@ -174,6 +177,12 @@ class HttpClient::Implementation {
   HttpResponse read_response(const HttpBodySink& sink, int64_t timeout_us) {
     http::response_parser<http::string_body> parser;
     parser.body_limit(UINT64_MAX);
+    std::optional<std::string> server_error;
+    auto read_extensions = [&](uint64_t /*size*/, std::string_view extensions,
+                               ErrorCode& /*error*/) {
+      if (!server_error) server_error = parse_error_extension(extensions);
+    };
+    parser.on_chunk_header(read_extensions);
     auto& message = parser.get();
     while (!parser.is_done()) {
       run_operation(timeout_us, [&](auto handler) {
@@ -183,6 +192,7 @@ class HttpClient::Implementation {
         sink(message.body());
         message.body().clear();
       }
+      if (server_error) throw UnavailableError("{} failed: {}", description_, *server_error);
     }
     is_reusable_ = parser.keep_alive();
     response_us_ = read_clock_us(CLOCK_MONOTONIC);

@@ -11,6 +11,9 @@
 namespace flowstitch {
 namespace {
 
+constexpr std::string_view kErrorExtensionPrefix = ";error=";
+constexpr size_t kMaxErrorExtensionMessageBytes = 1000;  // Clients limit a chunk's header to 4 KiB.
+
 std::string decode_component(std::string_view text) {
   const auto encoded = boost::urls::make_pct_string_view(text);
   if (!encoded) throw InputError("'{}' in the URL is not percent-encoded; write % as %25", text);
@@ -27,6 +30,17 @@ std::string format_target(std::string path, const HttpParameters& parameters) {
                         boost::urls::encode(value, boost::urls::unreserved_chars));
   }
   return path;
+}
+
+std::string format_error_extension(std::string_view message) {
+  return std::string(kErrorExtensionPrefix) +
+         boost::urls::encode(message.substr(0, kMaxErrorExtensionMessageBytes),
+                             boost::urls::unreserved_chars);
+}
+
+std::optional<std::string> parse_error_extension(std::string_view extensions) {
+  if (!extensions.starts_with(kErrorExtensionPrefix)) return std::nullopt;
+  return decode_component(extensions.substr(kErrorExtensionPrefix.size()));
 }
 
 // The library's URL parser refuses characters that browsers and curl send unencoded, such as |.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <utility>
@@ -24,6 +25,12 @@ std::string format_target(std::string path, const HttpParameters& parameters);
 
 // Decodes the query string of `target`. Throws InputError for an invalid percent-encoding.
 HttpParameters parse_target_parameters(std::string_view target);
+
+// The chunk extension that tells a client why a chunked body ends early. Its chunk has no data, so
+// a client that ignores it still sees an incomplete body.
+std::string format_error_extension(std::string_view message);
+// Returns the message, or nothing for other `extensions`. Throws InputError.
+std::optional<std::string> parse_error_extension(std::string_view extensions);
 
 inline std::string_view get_target_path(std::string_view target) {
   return target.substr(0, target.find('?'));

@@ -109,11 +109,16 @@ class StreamExchange final : public HttpExchange {
                        const std::function<void(const HttpBodySink&)>& write_body) override {
     if (get_method() == "HEAD") return start_chunked_response(response);
     if (parser_.get().version() == kHttp10Version) return send_buffered(response, write_body);
-    write_body([&](std::string_view bytes) {
-      if (bytes.empty()) return;  // An empty chunk would end the body.
-      start_chunked_response(response);
-      write_buffers(http::make_chunk(asio::buffer(bytes)));
-    });
+    try {
+      write_body([&](std::string_view bytes) {
+        if (bytes.empty()) return;  // An empty chunk would end the body.
+        start_chunked_response(response);
+        write_buffers(http::make_chunk(asio::buffer(bytes)));
+      });
+    } catch (const std::exception& error) {
+      if (has_started_response_) try_send_error_chunk(error.what());
+      throw;
+    }
     start_chunked_response(response);
     write_buffers(http::make_chunk_last());
   }
@@ -181,6 +186,15 @@ class StreamExchange final : public HttpExchange {
                    [&](ErrorCode& error) { http::write_header(stream_, serializer, error); });
   }
 
+  void try_send_error_chunk(std::string_view message) {
+    if (has_failed_) return;  // A chunk may be unfinished.
+    try {
+      write_buffers(http::chunk_header(1, format_error_extension(message)));
+    } catch (const DisconnectionError&) {
+      // The caller's error is the one to log.
+    }
+  }
+
   // HTTP/1.0 has no chunks, and without a Content-Length a truncated body would look complete.
   void send_buffered(HttpResponse response,
                      const std::function<void(const HttpBodySink&)>& write_body) {
@@ -199,6 +213,7 @@ class StreamExchange final : public HttpExchange {
     if (is_authenticated_) session_.deadline_us = read_clock_us(CLOCK_MONOTONIC) + timeout_us;
     ErrorCode error;
     operation(error);
+    has_failed_ |= error.failed();
     if (error) throw DisconnectionError("the client has disconnected: {}", error.message());
     if (is_authenticated_) session_.deadline_us = ServerSession::kNever;
   }
@@ -223,6 +238,7 @@ class StreamExchange final : public HttpExchange {
   http::request_parser<http::string_body> parser_;
   bool is_authenticated_ = false;
   bool has_started_response_ = false;
+  bool has_failed_ = false;  // A read or a write.
   size_t sent_prefix_bytes_ = 0;  // Of kStatusLinePrefix, before the response.
 };
 

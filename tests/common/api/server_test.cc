@@ -292,6 +292,26 @@ TEST_F(ServerTest, ReportsAnAbortedStreamInsteadOfAShortOrRepeatedResult) {
   servers_.clear();
 }
 
+TEST_F(ServerTest, AbortedStreamDeliversItsBytesAndThenItsCause) {
+  const std::string cause = "epoch 7 was deleted; \"retry\" with 100%+\r\n0\r\n\r\n";
+  const Address address = start_server([&](const ApiRequest&) {
+    return ApiResponse{.write_body = [&](const ByteSink& sink) {
+      sink("first");
+      throw Error("{}{}", cause, std::string(100'000, '.'));
+    }};
+  });
+  HttpClient client({address, {deployment_.get_authority_path()}, kToken});
+  std::string body;
+  try {
+    client.send_request({"POST", "/v1/test"}, [&](std::string_view bytes) { body += bytes; });
+    ADD_FAILURE() << "the response was complete";
+  } catch (const UnavailableError& error) {
+    EXPECT_NE(std::string_view(error.what()).find(cause), std::string::npos) << error.what();
+  }
+  EXPECT_EQ(body, "first");
+  servers_.clear();
+}
+
 TEST_F(ServerTest, FailsOverPastACollectorThatLacksTheToken) {
   const auto handle = [](const ApiRequest&) { return ApiResponse{"outdated"}; };
   const Address outdated = start_server(handle, "former-token");
