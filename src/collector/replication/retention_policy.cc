@@ -13,6 +13,9 @@ constexpr uint64_t kDefaultCapacityPercent = 90;
 constexpr uint64_t kExpiryMarginPercent = 1;
 // A full disk can save no totals, so the size limit waits for them only this long.
 constexpr int64_t kMaxHeldEpochCount = 2;
+// Totals may never be saved, as with damaged data or a replica that is not upgraded. A day is
+// several times what the totals of 15 days take after an upgrade.
+constexpr int64_t kMaxHoldUs = 86'400 * kSecondUs;
 constexpr size_t kRecentEpochCount = 10;
 // Beyond this, an epoch's cache holds the files of its whole hour.
 constexpr uint64_t kMaxEpochBytesPerObjectByte = 4;
@@ -59,7 +62,8 @@ void RetentionPolicy::update_vote(Epoch open_epoch) {
         count_retained_bytes() - get_max_bytes(), get_max_bytes());
   }
   const Epoch size_vote = apply_size_limit(open_epoch, epochs);
-  Epoch vote = apply_hold(std::max(apply_age_limit(open_epoch, epochs), size_vote), epochs);
+  const Epoch requested_vote = std::max(apply_age_limit(open_epoch, epochs), size_vote);
+  Epoch vote = apply_hold_timeout(requested_vote, apply_hold(requested_vote, epochs));
   if (blocking_epoch_ && size_vote > std::max(vote, vote_.load()) &&
       store_.get_elapsed_us() - blocking_start_us_ >= kMaxHeldEpochCount * timing_.epoch_us) {
     log_warning(
@@ -86,6 +90,20 @@ Epoch RetentionPolicy::apply_hold(Epoch requested_vote, std::span<const EpochUsa
   // because only then does a change of it show.
   const auto end = std::ranges::lower_bound(epochs, *held_epoch - 2, {}, &EpochUsage::epoch);
   return end == epochs.begin() ? kFirstTimedEpoch : std::prev(end)->epoch + 1;
+}
+
+Epoch RetentionPolicy::apply_hold_timeout(Epoch requested_vote, Epoch held_vote) {
+  const int64_t now_us = store_.get_elapsed_us();
+  Epoch vote = held_vote;
+  if (timed_vote_ > std::max(held_vote, get_vote())) {
+    if (now_us - timed_vote_start_us_ < kMaxHoldUs) return held_vote;
+    vote = std::min(timed_vote_, requested_vote);
+    log_warning("voting to delete the epochs up to {} after waiting a day for long-term totals",
+                vote);
+  }
+  timed_vote_ = requested_vote;
+  timed_vote_start_us_ = now_us;
+  return vote;
 }
 
 // A day's five-minute totals stay until its hourly ones exist, and those stay at least as long.

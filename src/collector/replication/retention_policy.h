@@ -59,6 +59,7 @@ class RetentionPolicy {
   Epoch apply_age_limit(Epoch open_epoch, std::span<const EpochUsage> epochs) const;
   Epoch apply_size_limit(Epoch open_epoch, std::span<const EpochUsage> epochs) const;
   Epoch apply_hold(Epoch requested_vote, std::span<const EpochUsage> epochs);
+  Epoch apply_hold_timeout(Epoch requested_vote, Epoch held_vote);
   void update_totals_vote(Epoch open_epoch, Resolution resolution);
   // Without what failed deletions have left behind, which would otherwise cost further epochs.
   uint64_t count_retained_bytes() const {
@@ -74,6 +75,8 @@ class RetentionPolicy {
   ByResolution<std::atomic<Epoch>> totals_votes_{};
   std::optional<Epoch> blocking_epoch_;  // It is held while the store exceeds its size limit.
   int64_t blocking_start_us_ = 0;
+  Epoch timed_vote_ = kFirstTimedEpoch;  // The vote that was requested at `timed_vote_start_us_`.
+  int64_t timed_vote_start_us_ = 0;
   std::atomic<Epoch> vote_ = kFirstTimedEpoch;  // Only rises, because peers count it for a while.
   std::atomic<uint64_t> early_deletion_count_ = 0;
   std::atomic<uint64_t> reserve_bytes_ = 0;  // Beyond what the default limit leaves free.

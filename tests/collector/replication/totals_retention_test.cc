@@ -94,6 +94,20 @@ TEST_F(TotalsRetentionTest, EpochsExpireOnlyOnceTheirPresentObjectsAreReleased) 
   EXPECT_EQ(get_first_served_epoch(), kEpoch - 2);
 }
 
+TEST_F(TotalsRetentionTest, TheAgeLimitWaitsOneToTwoDaysForTotals) {
+  start_all_replicas({.retention_us = 3 * kTiming.epoch_us, .totals = {.hold = &hold_}});
+  upload_epochs(kEpoch - 9, kEpoch - 1);
+  run_for(10 * kTiming.epoch_us);
+  now_us_ += kDayLengthUs - 20 * kTiming.epoch_us;
+  monotonic_us_ += kDayLengthUs - 20 * kTiming.epoch_us;
+  run_for(2 * kTiming.epoch_us);
+  EXPECT_EQ(get_first_served_epoch(), kFirstTimedEpoch);
+  run_for(20 * kTiming.epoch_us);
+  EXPECT_GT(get_first_served_epoch(), kEpoch - 9);
+  skip_days(1);
+  EXPECT_GE(get_first_served_epoch(), kEpoch);
+}
+
 TEST_F(TotalsRetentionTest, TheSizeLimitWaitsTwoEpochsForTotals) {
   upload_epochs(kEpoch - 20, kEpoch - 1);
   const uint64_t max_bytes = get_disk(0).get_used_bytes("epochs") / 2;
