@@ -1,7 +1,6 @@
 #include "collector/totals/totals_saver.h"
 
 #include <algorithm>
-#include <exception>
 #include <ranges>
 
 #include "collector/billing/billing_store.h"
@@ -69,15 +68,7 @@ void TotalsSaver::save_totals(const std::stop_token& stop) {
   const auto should_stop = [&] {
     return stop.stop_requested() || context_.get_time_us() - start_us > kMaxTotalsRunUs;
   };
-  // A day that is unavailable must not delay the others.
-  std::exception_ptr first_error;
-  const auto try_action = [&](const std::function<void()>& action) {
-    try {
-      action();
-    } catch (const Error&) {
-      if (!first_error) first_error = std::current_exception();
-    }
-  };
+  first_error_ = nullptr;
   uint64_t unsaved_count = 0;
   for (auto next = epochs.begin(); next != epochs.end() && !stop.stop_requested();) {
     const EpochRange day = get_step_epochs(timing_, kDayUs, next->epoch);
@@ -108,7 +99,16 @@ void TotalsSaver::save_totals(const std::stop_token& stop) {
       try_action([&] { update_day_file(partition); });
     }
   }
-  if (first_error) std::rethrow_exception(first_error);
+  if (first_error_) std::rethrow_exception(first_error_);
+}
+
+// A step or a day that is unavailable must not delay the others.
+void TotalsSaver::try_action(const std::function<void()>& action) {
+  try {
+    action();
+  } catch (const Error&) {
+    if (!first_error_) first_error_ = std::current_exception();
+  }
 }
 
 // The order of the reads matters. Expired epochs have their pieces, so those are read after the
@@ -156,11 +156,11 @@ uint64_t TotalsSaver::save_day(const EpochRange& day, Epoch open_epoch,
     if (should_stop()) continue;
     if (planned.is_replacement ||
         get_step_epochs(timing_, options_.step_us, range.first).last <= last_due) {
-      unsaved_count -= save_range(range);
+      try_action([&] { unsaved_count -= save_range(range); });
       continue;
     }
     for (const EpochRange& part : split_urgent_range(range, requested_vote, last_urgent)) {
-      unsaved_count -= save_range(part);
+      try_action([&] { unsaved_count -= save_range(part); });
     }
   }
   return unsaved_count;

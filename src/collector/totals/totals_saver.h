@@ -1,5 +1,7 @@
-// Saves one shard's long-term totals before its flows expire. See docs/internals/totals.md.
+// Saves one shard's long-term totals before its flows expire. See docs/formats/totals.md.
 #pragma once
+
+#include <exception>
 
 #include "collector/pipeline/step.h"
 #include "collector/replication/expiry_hold.h"
@@ -37,6 +39,7 @@ class TotalsSaver {
   // Returns the number of epochs that remain without current totals.
   uint64_t save_day(const EpochRange& day, Epoch open_epoch,
                     const std::function<bool()>& should_stop, const std::stop_token& stop);
+  void try_action(const std::function<void()>& action);
   void save_hourly_totals(const EpochDigest& partition);
   void update_day_file(const EpochDigest& partition);
 
@@ -47,6 +50,7 @@ class TotalsSaver {
   ExpiryHold& hold_;
   const std::function<bool()> are_peers_upgraded_;
   const TotalsOptions options_;
+  std::exception_ptr first_error_;  // Of the current run.
   std::atomic<uint64_t> unsaved_epoch_count_ = 0;
 };
 
