@@ -1,6 +1,7 @@
 #include "collector/billing/statement.h"
 
 #include <algorithm>
+#include <span>
 #include <utility>
 
 #include "common/base/error.h"
@@ -32,23 +33,30 @@ std::vector<size_t> count_intervals(const Registry& registry, int64_t start_us, 
   return counts;
 }
 
+// Moves the `rank` largest of `rates` to the front, and returns the least of them.
+uint64_t select_rate(std::span<uint64_t> rates, size_t rank) {
+  const auto position = rates.begin() + static_cast<ptrdiff_t>(rank - 1);
+  std::ranges::nth_element(rates, position, std::greater());
+  return *position;
+}
+
 }  // namespace
 
-void PercentileTracker::add_rate(uint64_t rate) {
-  ++rate_count_;
-  CHECK_INVARIANT(rate_count_ <= max_rate_count_, "more than {} rates", max_rate_count_);
-  const bool is_full = largest_rates_.size() > max_rate_count_ / kRatesPerDiscardedRate;
-  if (rate <= (is_full ? largest_rates_.top() : 0)) return;
-  if (is_full) largest_rates_.pop();
-  largest_rates_.push(rate);
+// A selection after many rates costs less than a heap does for each.
+void PercentileTracker::store_rate(uint64_t rate) {
+  largest_rates_.push_back(rate);
+  const size_t kept_count = max_rate_count_ / kRatesPerDiscardedRate + 1;
+  if (largest_rates_.size() < 2 * kept_count) return;
+  threshold_ = select_rate(largest_rates_, kept_count);
+  largest_rates_.resize(kept_count);
 }
 
 uint64_t PercentileTracker::compute_95th_percentile() const {
+  CHECK_INVARIANT(rate_count_ <= max_rate_count_, "more than {} rates", max_rate_count_);
   const size_t rank = rate_count_ / kRatesPerDiscardedRate + 1;
   if (largest_rates_.size() < rank) return 0;
-  auto rates = largest_rates_;
-  while (rates.size() > rank) rates.pop();
-  return rates.top();
+  std::vector<uint64_t> rates = largest_rates_;
+  return select_rate(rates, rank);
 }
 
 uint64_t BillingInterval::compute_inbound_rate() const {

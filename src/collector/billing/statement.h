@@ -2,7 +2,6 @@
 #pragma once
 
 #include <functional>
-#include <queue>
 #include <span>
 #include <vector>
 
@@ -19,15 +18,20 @@ class PercentileTracker {
  public:
   explicit PercentileTracker(size_t max_rate_count) : max_rate_count_(max_rate_count) {}
 
-  void add_rate(uint64_t rate);
+  void add_rate(uint64_t rate) {
+    ++rate_count_;
+    if (rate > threshold_) store_rate(rate);
+  }
   size_t get_rate_count() const { return rate_count_; }
   uint64_t compute_95th_percentile() const;
 
  private:
+  void store_rate(uint64_t rate);
+
   size_t max_rate_count_;
   size_t rate_count_ = 0;
-  std::priority_queue<uint64_t, std::vector<uint64_t>, std::greater<>>
-      largest_rates_;  // None is 0.
+  uint64_t threshold_ = 0;               // A rate up to this cannot change the result.
+  std::vector<uint64_t> largest_rates_;  // Unordered. None is 0.
 };
 
 // The epochs that start in one five-minute interval.

@@ -15,12 +15,12 @@ constexpr const char* kDayFileName = "totals.day";
 
 SortKey make_sums_key(SeriesTable table) { return {uint64_t{table} << 56}; }
 
+}  // namespace
+
 SortKey make_block_key(SeriesTable table, const std::string& key) {
   const XXH128_hash_t hash = XXH3_128bits(key.data(), key.size());
   return {make_sums_key(table).high | uint64_t{1} << 48 | hash.high64 >> 16, hash.low64};
 }
-
-}  // namespace
 
 SeriesSet make_day_set(const Timing& timing, const pb::Totals& totals) {
   return {timing, totals.start_us() / kDayUs * kDayUs, totals.step_us(),

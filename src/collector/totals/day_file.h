@@ -9,6 +9,9 @@
 
 namespace flowstitch::collector {
 
+// The position of a series in a day file.
+SortKey make_block_key(SeriesTable table, const std::string& key);
+
 // The steps of a partition's day, for its `totals`, of which there must be one.
 SeriesSet make_day_set(const Timing& timing, const pb::Totals& totals);
 

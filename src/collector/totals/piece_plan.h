@@ -1,5 +1,5 @@
 // A piece is the saved totals of consecutive epochs within one step. It is usually the whole step.
-// See docs/internals/totals.md.
+// See docs/formats/totals.md.
 #pragma once
 
 #include <span>

@@ -1,9 +1,12 @@
 #include "collector/totals/series.h"
 
 #include <algorithm>
+#include <bit>
+#include <numeric>
 
 #include "collector/index/varint.h"
 #include "collector/runs/integer_codec.h"
+#include "common/base/invariant.h"
 
 namespace flowstitch::collector {
 namespace {
@@ -32,18 +35,26 @@ void append_steps(std::span<const StepCell> cells, std::string& block) {
   append_varint(0, block);
 }
 
-void read_steps(ByteCursor& cursor, uint32_t step_count, std::vector<StepCell>& cells) {
-  uint64_t step = 0;
-  while (const uint64_t length = read_varint(cursor)) {
-    const uint64_t gap = read_varint(cursor);
-    if (std::max(gap, length) > step_count || step + gap + length > step_count) {
-      throw CorruptDataError("a series exceeds its {} steps", step_count);
-    }
-    step += gap;
-    for (const uint64_t end = step + length; step < end; ++step) {
-      cells.emplace_back().step = static_cast<uint32_t>(step);
-    }
+// Decodes varints of up to 8 bytes into the first of `values`, and returns their count. Differences
+// of counters have sizes that no branch predictor foresees, so no branch depends on those.
+size_t read_short_varints(ByteCursor& cursor, std::span<uint64_t> values) {
+  constexpr uint64_t kContinuationBits = 0x8080'8080'8080'8080;
+  const size_t size = cursor.get_remaining_size();
+  const char* bytes = cursor.read_bytes(0);
+  size_t offset = 0;
+  size_t count = 0;
+  while (count < values.size() && offset + sizeof(uint64_t) <= size) {
+    auto word = load_value<uint64_t>(bytes + offset);
+    const uint64_t end_bits = ~word & kContinuationBits;
+    if (end_bits == 0) break;
+    offset += static_cast<unsigned>(std::countr_zero(end_bits)) / 8 + 1;
+    word &= end_bits ^ (end_bits - 1);
+    word = (word & 0x007F'007F'007F'007F) | (word & 0x7F00'7F00'7F00'7F00) >> 1;
+    word = (word & 0x0000'3FFF'0000'3FFF) | (word & 0x3FFF'0000'3FFF'0000) >> 2;
+    values[count++] = (word & 0x0FFF'FFFF) | (word & 0x0FFF'FFFF'0000'0000) >> 4;
   }
+  cursor.read_bytes(offset);
+  return count;
 }
 
 void add_step_cell(uint32_t step, const Cell& cell, std::vector<StepCell>& cells) {
@@ -74,20 +85,42 @@ std::string encode_block(std::span<const StepCell> cells, uint32_t step_count) {
   return block;
 }
 
-void decode_block(std::string_view block, uint32_t step_count, std::vector<StepCell>& cells) {
-  ByteCursor cursor(block);
-  cells.clear();
-  if (step_count > 1) {
-    read_steps(cursor, step_count, cells);
-  } else {
-    cells.emplace_back();
+BlockReader::BlockReader(std::string_view block, uint32_t step_count) : cursor_(block) {
+  if (step_count <= 1) steps_.push_back(0);
+  for (uint64_t step = 0; step_count > 1;) {
+    const uint64_t length = read_varint(cursor_);
+    if (length == 0) break;
+    const uint64_t gap = read_varint(cursor_);
+    if (std::max(gap, length) > step_count || step + gap + length > step_count) {
+      throw CorruptDataError("a series exceeds its {} steps", step_count);
+    }
+    steps_.resize(steps_.size() + length);
+    std::iota(steps_.end() - length, steps_.end(), static_cast<uint32_t>(step + gap));
+    step += gap + length;
   }
-  const std::bitset<kCellColumns.size()> is_used(read_varint(cursor));
-  for (size_t column = 0; column < kCellColumns.size(); ++column) {
-    if (!is_used[column]) continue;
-    uint64_t value = 0;
-    for (StepCell& entry : cells) {
-      entry.cell.*kCellColumns[column] = value += decode_zigzag(read_varint(cursor));
+  used_columns_ = read_varint(cursor_);
+  values_.resize(steps_.size());
+}
+
+std::span<const uint64_t> BlockReader::read_column(uint64_t Cell::*member) {
+  CHECK_INVARIANT(kCellColumns.at(next_column_) == member, "column {} was skipped", next_column_);
+  if ((used_columns_ >> next_column_++ & 1) == 0) return {};
+  const std::span<uint64_t> values(values_);
+  for (size_t count = 0; count < values.size();) {
+    count += read_short_varints(cursor_, values.subspan(count));
+    if (count < values.size()) values[count++] = read_varint(cursor_);
+  }
+  for (uint64_t sum = 0; uint64_t & value : values) value = sum += decode_zigzag(value);
+  return values_;
+}
+
+void decode_block(std::string_view block, uint32_t step_count, std::vector<StepCell>& cells) {
+  BlockReader reader(block, step_count);
+  cells.clear();
+  for (const uint32_t step : reader.get_steps()) cells.emplace_back().step = step;
+  for (const auto member : kCellColumns) {
+    for (size_t index = 0; const uint64_t value : reader.read_column(member)) {
+      cells[index++].cell.*member = value;
     }
   }
 }
@@ -95,6 +128,9 @@ void decode_block(std::string_view block, uint32_t step_count, std::vector<StepC
 std::string encode_table(std::vector<std::pair<std::string, std::string>> blocks) {
   std::ranges::sort(blocks);
   std::string table;
+  size_t size = 0;
+  for (const auto& [key, block] : blocks) size += key.size() + block.size() + 4;
+  table.reserve(size);
   std::string_view previous;
   for (const auto& [key, block] : blocks) {
     const size_t shared_size = std::ranges::mismatch(key, previous).in1 - key.begin();

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 
 #include <array>
 #include <bitset>
@@ -14,6 +15,7 @@
 
 #include "collector/totals/totals.pb.h"
 #include "common/api/time_range.h"
+#include "common/batch/byte_io.h"
 
 namespace flowstitch::collector {
 
@@ -83,14 +85,41 @@ inline EpochRange select_started_epochs(const Timing& timing, int64_t start_us, 
   return {timing.get_epoch(start_us + timing.epoch_us - 1), timing.get_epoch(end_us - 1)};
 }
 
+inline double compute_seconds(uint64_t epoch_count, const Timing& timing) {
+  return static_cast<double>(epoch_count) * convert_to_seconds(timing.epoch_us);
+}
+
+inline uint64_t compute_bps(double bytes, double seconds) {
+  return static_cast<uint64_t>(bytes * 8 / seconds);
+}
+
 inline uint64_t compute_bps(__uint128_t bytes, uint64_t epoch_count, const Timing& timing) {
-  const double seconds = static_cast<double>(epoch_count) * convert_to_seconds(timing.epoch_us);
-  return static_cast<uint64_t>(static_cast<double>(bytes) * 8 / seconds);
+  return compute_bps(static_cast<double>(bytes), compute_seconds(epoch_count, timing));
 }
 
 // A block holds the cells of one series, which ascend by step. The decoders throw CorruptDataError.
 std::string encode_block(std::span<const StepCell> cells, uint32_t step_count);
 void decode_block(std::string_view block, uint32_t step_count, std::vector<StepCell>& cells);
+
+// Decodes a block column by column.
+class BlockReader {
+ public:
+  BlockReader(std::string_view block, uint32_t step_count);
+
+  std::span<const uint32_t> get_steps() const { return steps_; }
+  // The value of `member` for each of those steps, or none if all are 0. It is valid until the next
+  // call. Calls must follow the order of Cell's members, and skip none.
+  std::span<const uint64_t> read_column(uint64_t Cell::*member);
+
+ private:
+  static constexpr size_t kDayStepCount = 288;
+
+  ByteCursor cursor_;
+  size_t next_column_ = 0;
+  uint64_t used_columns_ = 0;  // A bit mask.
+  absl::InlinedVector<uint32_t, kDayStepCount> steps_;
+  absl::InlinedVector<uint64_t, kDayStepCount> values_;
+};
 
 // A table holds keys and blocks, ascending by key.
 using BlockVisitor = std::function<void(const std::string& key, std::string_view block)>;

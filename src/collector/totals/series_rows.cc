@@ -3,24 +3,70 @@
 #include <algorithm>
 
 #include "collector/billing/billing_store.h"
-#include "collector/billing/statement.h"
 #include "collector/totals/series_keys.h"
 
 namespace flowstitch::collector {
 
 template <typename Visit>
-void SeriesRows::visit_cells(const Period& period, const Part& part, const std::string& key,
-                             std::vector<StepCell>& buffer, const Visit& visit) {
-  const auto block = part.blocks.find(key);
-  if (block == part.blocks.end()) return;
+void SeriesRows::visit_steps(const Period& period, const Part& part,
+                             std::span<const uint32_t> steps, const Visit& visit) {
   const pb::Totals& totals = *part.totals;
-  decode_block(block->second, totals.step_count(), buffer);
   const auto factor = static_cast<uint32_t>(period.step_us / totals.step_us());
   const auto first =
       static_cast<uint32_t>((period.steps[0].start_us - totals.start_us()) / period.step_us);
-  for (const auto& [step, cell] : buffer) {
-    const uint32_t index = (factor == 1 ? step : step / factor) - first;
-    if (index < period.steps.size()) visit(index, cell);
+  const size_t step_count = period.steps.size();
+  for (size_t position = 0; position < steps.size(); ++position) {
+    uint32_t step = steps[position];
+    if (factor > 1) [[unlikely]] {
+      step /= factor;
+    }
+    if (step - first < step_count) visit(step - first, position);
+  }
+}
+
+void SeriesRows::add_block(const Period& period, const Part& part, const std::string& key,
+                           StepSums& sums, std::span<SeriesRow> rows) {
+  const auto block = part.blocks.find(key);
+  if (block == part.blocks.end()) return;
+  BlockReader reader(block->second, part.totals->step_count());
+  std::span<const uint64_t> values;
+  const auto read_column = [&](uint64_t Cell::*member) {
+    values = reader.read_column(member);
+    return !values.empty();
+  };
+  const auto visit_values = [&](const auto& visit) {
+    visit_steps(period, part, reader.get_steps(),
+                [&, values](size_t index, size_t position) { visit(index, values[position]); });
+  };
+  const auto add_count = [&](uint64_t Cell::*member, uint64_t SeriesRow::*count) {
+    if (!read_column(member)) return;
+    uint32_t interval = period.steps[0].interval;
+    uint64_t sum = 0;
+    visit_values([&, steps = period.steps.data()](size_t index, uint64_t value) {
+      if (steps[index].interval != interval) {
+        rows[std::exchange(interval, steps[index].interval)].*count += std::exchange(sum, 0);
+      }
+      sum += value;
+    });
+    rows[interval].*count += sum;
+  };
+  if (read_column(&Cell::bytes)) {
+    visit_values([&](size_t index, uint64_t value) { sums.bytes[index] += value; });
+  }
+  add_count(&Cell::packets, &SeriesRow::packets);
+  add_count(&Cell::flow_count, &SeriesRow::flow_count);
+  add_count(&Cell::sample_count, &SeriesRow::sample_count);
+  if (read_column(&Cell::incomplete_count)) {
+    sums.part_counts.resize(period.steps.size());
+    visit_values([&](size_t index, uint64_t value) {
+      sums.part_counts[index] += static_cast<int64_t>(value);
+    });
+  }
+  if (read_column(&Cell::peak_bps)) {
+    sums.peak_bps.resize(period.steps.size());
+    visit_values([&](size_t index, uint64_t value) {
+      sums.peak_bps[index] = std::max(sums.peak_bps[index], value);
+    });
   }
 }
 
@@ -86,19 +132,28 @@ void SeriesRows::add_step_coverage(Period& period) {
   const Timing& timing = deployment_.timing;
   const size_t step_count = period.steps.size();
   std::vector<std::vector<Cell>> sums(period.parts.size(), std::vector<Cell>(step_count));
-  std::vector<StepCell> buffer;
+  std::vector<StepCell> cells;
+  std::vector<uint32_t> steps;
   for (size_t shard = 0; shard < period.parts.size(); ++shard) {
-    period.parts[shard].incomplete_counts.resize(step_count);
-    visit_cells(period, period.parts[shard], "", buffer, [&](size_t index, const Cell& cell) {
+    Part& part = period.parts[shard];
+    part.incomplete_counts.resize(step_count);
+    part.missing_counts.resize(step_count);
+    const auto block = part.blocks.find("");
+    if (block == part.blocks.end()) continue;
+    decode_block(block->second, part.totals->step_count(), cells);
+    steps.resize(cells.size());
+    std::ranges::transform(cells, steps.begin(), &StepCell::step);
+    visit_steps(period, part, steps, [&](size_t index, size_t position) {
       TimeStep& step = period.steps[index];
-      sums[shard][index].add_cell(cell);
+      sums[shard][index].add_cell(cells[position].cell);
       step.stored_epoch_count =
           std::max<uint32_t>(step.stored_epoch_count, sums[shard][index].epoch_count);
       step.epoch_count = std::max(step.epoch_count, step.stored_epoch_count);
     });
   }
   for (size_t index = 0; index < step_count; ++index) {
-    const TimeStep& step = period.steps[index];
+    TimeStep& step = period.steps[index];
+    step.stored_seconds = compute_seconds(step.stored_epoch_count, timing);
     Interval& interval = intervals_[step.interval];
     const Epoch end =
         std::min(timing.get_epoch(step.start_us + period.step_us - 1), query_.range.last) + 1;
@@ -109,8 +164,10 @@ void SeriesRows::add_step_coverage(Period& period) {
       if (epoch_count == 0) continue;
       const Cell& sum = sums[shard][index];
       const uint64_t missing_count = epoch_count - std::min(sum.epoch_count, epoch_count);
-      period.parts[shard].incomplete_counts[index] =
-          static_cast<int64_t>(missing_count + sum.incomplete_count);
+      Part& part = period.parts[shard];
+      part.incomplete_counts[index] = static_cast<int64_t>(sum.incomplete_count);
+      part.missing_counts[index] = static_cast<int64_t>(missing_count);
+      part.is_complete &= missing_count == 0 && sum.incomplete_count == 0;
       const uint64_t covered_ppm = missing_count > 0 ? 0 : kPartsPerMillion - sum.max_uncovered_ppm;
       interval.min_coverage =
           std::min(interval.min_coverage, static_cast<double>(covered_ppm) / kPartsPerMillion);
@@ -125,60 +182,73 @@ void SeriesRows::add_step_coverage(Period& period) {
   }
 }
 
-std::vector<SeriesRow> SeriesRows::compute_rows(const std::string& key) const {
-  struct StepSum {
-    uint64_t bytes = 0;
-    uint64_t peak_bps = 0;
-    int64_t incomplete_count = 0;
-  };
-  const std::string completeness_key = get_completeness_key(query_.table, key);
-  std::vector<SeriesRow> rows(intervals_.size());
-  std::vector<StepCell> buffer;
-  std::vector<StepSum> sums;
-  std::vector<int64_t> incomplete_counts;
-  std::optional<PercentileTracker> percentile;
-  for (const Period& period : periods_) {
-    sums.assign(period.steps.size(), {});
-    for (const Part& part : period.parts) {
-      incomplete_counts = part.incomplete_counts;
-      const auto add_incomplete_count = [&](size_t index, const Cell& cell) {
-        incomplete_counts[index] += static_cast<int64_t>(cell.incomplete_count);
-      };
-      visit_cells(period, part, key, buffer, [&](size_t index, const Cell& cell) {
-        SeriesRow& row = rows[period.steps[index].interval];
-        row.packets += cell.packets;
-        row.flow_count += cell.flow_count;
-        row.sample_count += cell.sample_count;
-        sums[index].bytes += cell.bytes;
-        sums[index].peak_bps = std::max(sums[index].peak_bps, cell.peak_bps);
-        add_incomplete_count(index, cell);
-      });
-      if (completeness_key != key)
-        visit_cells(period, part, completeness_key, buffer, add_incomplete_count);
-      for (size_t index = 0; index < sums.size(); ++index) {
-        sums[index].incomplete_count =
-            std::max(sums[index].incomplete_count, incomplete_counts[index]);
-      }
-    }
-    for (size_t index = 0; index < sums.size(); ++index) {
-      const TimeStep& step = period.steps[index];
-      SeriesRow& row = rows[step.interval];
-      row.bytes += sums[index].bytes;
-      row.incomplete_count += sums[index].incomplete_count;
+// The pairs of an epoch lie on one shard, so the shards' counts add up. The other tables have each
+// epoch on every shard.
+void SeriesRows::add_incomplete_counts(const Part& part, StepSums& sums) const {
+  if (part.is_complete && sums.part_counts.empty()) return;
+  const bool are_epochs_disjoint = query_.table == kPairSeries;
+  sums.part_counts.resize(sums.bytes.size());
+  sums.incomplete_counts.resize(sums.bytes.size());
+  for (size_t index = 0; index < sums.bytes.size(); ++index) {
+    sums.part_counts[index] += part.incomplete_counts[index];
+    const int64_t count = are_epochs_disjoint ? 0 : std::exchange(sums.part_counts[index], 0);
+    sums.incomplete_counts[index] =
+        std::max(sums.incomplete_counts[index], part.missing_counts[index] + count);
+  }
+}
+
+// `percentile` has the rates of an interval that continues from the previous period.
+void SeriesRows::add_steps(const Period& period, const StepSums& sums, std::span<SeriesRow> rows,
+                           std::optional<PercentileTracker>& percentile) const {
+  const std::span<const TimeStep> steps = period.steps;
+  const std::span<const uint64_t> bytes = sums.bytes;
+  const std::span<const uint64_t> peaks = sums.peak_bps;
+  for (size_t index = 0; index < sums.incomplete_counts.size(); ++index) {
+    rows[steps[index].interval].incomplete_count += std::min<int64_t>(
+        sums.incomplete_counts[index] + sums.part_counts[index], steps[index].epoch_count);
+  }
+  for (size_t index = 0; index < steps.size();) {
+    const uint32_t interval = steps[index].interval;
+    const uint64_t rate_count = intervals_[interval].weight;
+    if (!percentile) percentile.emplace(rate_count);
+    SeriesRow row = rows[interval];
+    for (; index < steps.size() && steps[index].interval == interval; ++index) {
+      const TimeStep& step = steps[index];
+      row.bytes += bytes[index];
       if (step.stored_epoch_count == 0) continue;
-      const uint64_t rate =
-          compute_bps(sums[index].bytes, step.stored_epoch_count, deployment_.timing);
-      if (const uint64_t peak = std::max(rate, sums[index].peak_bps); peak > row.peak_bps) {
+      const uint64_t rate = compute_bps(static_cast<double>(bytes[index]), step.stored_seconds);
+      if (const uint64_t peak = std::max(rate, peaks.empty() ? 0 : peaks[index]);
+          peak > row.peak_bps) {
         row.peak_bps = peak;
         row.peak_start_us = step.start_us;
       }
-      const uint64_t rate_count = intervals_[step.interval].weight;
-      if (!percentile) percentile.emplace(rate_count);
       for (uint32_t count = 0; count < step.weight; ++count) percentile->add_rate(rate);
-      if (percentile->get_rate_count() < rate_count) continue;
-      row.p95_bps = percentile->compute_95th_percentile();
-      percentile.reset();
     }
+    const size_t added_count = percentile->get_rate_count();
+    if (added_count > 0 && added_count == rate_count) {
+      row.p95_bps = percentile->compute_95th_percentile();
+    }
+    if (added_count == 0 || added_count == rate_count) percentile.reset();
+    rows[interval] = row;
+  }
+}
+
+std::vector<SeriesRow> SeriesRows::compute_rows(const std::string& key) const {
+  const std::string completeness_key = get_completeness_key(query_.table, key);
+  std::vector<SeriesRow> rows(intervals_.size());
+  StepSums sums;
+  std::optional<PercentileTracker> percentile;
+  for (const Period& period : periods_) {
+    sums.bytes.assign(period.steps.size(), 0);
+    sums.peak_bps.clear();
+    sums.incomplete_counts.clear();
+    sums.part_counts.clear();
+    for (const Part& part : period.parts) {
+      add_block(period, part, key, sums, rows);
+      if (completeness_key != key) add_block(period, part, completeness_key, sums, rows);
+      add_incomplete_counts(part, sums);
+    }
+    add_steps(period, sums, rows, percentile);
   }
   return rows;
 }

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "collector/billing/statement.h"
 #include "collector/totals/series_reader.h"
 
 namespace flowstitch::collector {
@@ -50,14 +51,18 @@ class SeriesRows {
     uint32_t weight = 1;
     uint32_t epoch_count = 0;
     uint32_t stored_epoch_count = 0;
+    double stored_seconds = 0;
   };
 
   // One shard's answer for a Period.
   struct Part {
     const pb::Totals* totals = nullptr;  // Null if the shard has none.
     absl::flat_hash_map<std::string, std::string_view> blocks;
-    // By step of the period: the epochs that are incomplete for a series without a cell.
+    // By step of the period: the stored epochs that are incomplete for a series without a cell,
+    // and the epochs without totals.
     std::vector<int64_t> incomplete_counts;
+    std::vector<int64_t> missing_counts;
+    bool is_complete = true;  // Both have only zeros.
   };
 
   // A day, or the whole range if each step is an epoch.
@@ -67,12 +72,27 @@ class SeriesRows {
     std::vector<Part> parts;  // By shard.
   };
 
+  // One series in each step of a Period. The vectors but the first are empty until they have a
+  // value.
+  struct StepSums {
+    std::vector<uint64_t> bytes;
+    std::vector<uint64_t> peak_bps;
+    std::vector<int64_t> incomplete_counts;
+    std::vector<int64_t> part_counts;  // Those of shards that are not yet in `incomplete_counts`.
+  };
+
   void add_period(int64_t start_us, int64_t end_us, std::vector<Part> parts);
   void add_step_coverage(Period& period);
-  // Calls `visit(index, cell)` for each cell of `key` that lies in a step of `period`.
+  // Calls `visit(index, position)` for each of `steps`, which are those of a block of `part`, that
+  // lies in the step `index` of `period`.
   template <typename Visit>
-  static void visit_cells(const Period& period, const Part& part, const std::string& key,
-                          std::vector<StepCell>& buffer, const Visit& visit);
+  static void visit_steps(const Period& period, const Part& part, std::span<const uint32_t> steps,
+                          const Visit& visit);
+  static void add_block(const Period& period, const Part& part, const std::string& key,
+                        StepSums& sums, std::span<SeriesRow> rows);
+  void add_incomplete_counts(const Part& part, StepSums& sums) const;
+  void add_steps(const Period& period, const StepSums& sums, std::span<SeriesRow> rows,
+                 std::optional<PercentileTracker>& percentile) const;
 
   const Deployment& deployment_;
   const SeriesQuery query_;

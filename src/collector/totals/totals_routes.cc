@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cmath>
 #include <nlohmann/json.hpp>
+#include <numeric>
 #include <set>
 
 #include "collector/api/table_writer.h"
@@ -139,9 +140,14 @@ class TotalsRequest {
     // The sum is read first, so that the remainder is not too high if records arrive meanwhile.
     keys.insert(keys.begin(), "");
     std::vector<std::vector<SeriesRow>> rows(keys.size());
+    // In this order, each request reads a contiguous part of the day files.
+    std::vector<size_t> order(keys.size());
+    std::iota(order.begin(), order.end(), 0);
+    std::ranges::sort(std::span(order).subspan(1), {},
+                      [&](size_t index) { return make_block_key(query_.table, keys[index]); });
     for (size_t first = 0; first < keys.size(); first += chunk_size + 1) {
       const size_t size = std::min<size_t>(chunk_size + 1, keys.size() - first);
-      compute_rows(std::span(keys).subspan(first, size), std::span(rows).subspan(first, size));
+      compute_rows(keys, std::span(order).subspan(first, size), rows);
     }
     ApiResponse response = write_rows(keys, rows);
     response.headers = make_period_headers(query_.range, timing_);
@@ -203,16 +209,18 @@ class TotalsRequest {
     return keys;
   }
 
-  void compute_rows(std::span<const std::string> keys, std::span<std::vector<SeriesRow>> rows) {
+  // Fills the elements `indexes` of `rows`.
+  void compute_rows(std::span<const std::string> keys, std::span<const size_t> indexes,
+                    std::span<std::vector<SeriesRow>> rows) {
     std::set<std::string> needed_keys = {""};
-    for (const std::string& key : keys)
-      needed_keys.insert({key, get_completeness_key(query_.table, key)});
+    for (const size_t index : indexes)
+      needed_keys.insert({keys[index], get_completeness_key(query_.table, keys[index])});
     pb::SeriesKeys message;
     message.mutable_keys()->Add(needed_keys.begin(), needed_keys.end());
     const SeriesRows series(context_.deployment, query_, step_us_, interval_us_,
                             call_shards({.body = message.SerializeAsString()}));
-    run_tasks(keys.size(), reader_.get_threads(), [&](size_t index, size_t /*thread_index*/) {
-      rows[index] = series.compute_rows(keys[index]);
+    run_tasks(indexes.size(), reader_.get_threads(), [&](size_t task, size_t /*thread_index*/) {
+      rows[indexes[task]] = series.compute_rows(keys[indexes[task]]);
     });
     intervals_ = series.get_intervals();
   }

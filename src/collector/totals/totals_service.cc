@@ -3,7 +3,7 @@
 namespace flowstitch::collector {
 namespace {
 
-constexpr size_t kMaxTotalsThreadCount = 8;
+constexpr size_t kMaxTotalsThreadCount = 16;
 constexpr int kTotalsNiceIncrement = 10;
 
 }  // namespace

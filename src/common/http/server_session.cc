@@ -238,7 +238,7 @@ class StreamExchange final : public HttpExchange {
   http::request_parser<http::string_body> parser_;
   bool is_authenticated_ = false;
   bool has_started_response_ = false;
-  bool has_failed_ = false;  // A read or a write.
+  bool has_failed_ = false;       // A read or a write.
   size_t sent_prefix_bytes_ = 0;  // Of kStatusLinePrefix, before the response.
 };
 

@@ -60,6 +60,7 @@ class TotalsTest : public testing::Test {
   std::vector<EpochFigures> list_figures(const EpochRange& range) const {
     std::vector<EpochFigures> figures;
     for (Epoch epoch = range.first; epoch <= range.last; ++epoch) {
+      if (epoch - kNewYear == unreadable_epoch_) throw UnavailableError("the epoch is damaged");
       pb::CoverageSummary summary;
       summary.set_epoch(epoch);
       EpochFigures& entry = figures.emplace_back(summary);
@@ -209,6 +210,7 @@ class TotalsTest : public testing::Test {
   uint32_t batch_count_ = 0;
   bool are_peers_upgraded_ = true;
   std::set<Epoch> incomplete_epochs_;
+  std::optional<Epoch> unreadable_epoch_;
 };
 
 }  // namespace flowstitch::collector

@@ -1,8 +1,11 @@
 #include <fstream>
+#include <random>
 
+#include "collector/billing/billing_store.h"
 #include "collector/capacity/traffic_rollup.h"
 #include "collector/index/flow_index_builders.h"
 #include "collector/index/flow_rollup.h"
+#include "collector/totals/series_rows.h"
 #include "tests/collector/totals/totals_fixture.h"
 
 namespace flowstitch::collector {
@@ -212,6 +215,31 @@ TEST_F(TotalsTest, SmallPortsAreInTheRemainderAndMarkedAsIncomplete) {
             "2001:db8:2::/48,300\n");
 }
 
+TEST_F(TotalsTest, AStepThatCannotBeSummedDoesNotDelayTheRestOfItsDay) {
+  add_epochs(0, 20);
+  unreadable_epoch_ = 2;
+  EXPECT_THROW(shards_[0].saver.save_totals(), UnavailableError);
+  EXPECT_EQ(count_objects(kFiveMinutes), 2);
+  EXPECT_EQ(shards_[0].saver.get_unsaved_epoch_count(), 9);
+}
+
+TEST_F(TotalsTest, IncompletePairsOfAnHourAddUpOverTheShardsThatHadItsSamples) {
+  // With epochs of 20 s, the samples change their shard twice in an hour.
+  const Timing timing{20 * kSecondUs};
+  deployment_.timing = timing;
+  std::vector<pb::TotalsList> answers(2);
+  for (const uint64_t shard : {0, 1}) {
+    pb::Totals& totals = *answers[shard].add_totals() = make_empty_totals(kDayUs, kHourLengthUs, 1);
+    // One epoch is missing on both shards.
+    const CellsByKey cells = {{"", {.incomplete_count = 3 + shard, .epoch_count = 179}}};
+    totals.set_tables(kPairSeries, encode_table(cells));
+  }
+  const SeriesQuery query{kPairSeries,
+                          select_started_epochs(timing, kDayUs, kDayUs + kHourLengthUs)};
+  const SeriesRows rows(deployment_, query, kFiveMinutesUs, 0, answers);
+  EXPECT_EQ(rows.compute_rows("pair").at(0).incomplete_count, 8);
+}
+
 TEST_F(TotalsTest, NothingIsWrittenOrReleasedUntilAllReplicasAreUpgraded) {
   add_epochs(0, 10);
   are_peers_upgraded_ = false;
@@ -302,6 +330,23 @@ TEST(TotalsFormatTest, BlocksKeepGapsAndExtremeValues) {
   EXPECT_EQ(decoded, cells);
   EXPECT_THROW(decode_block(block, 287, decoded), CorruptDataError);
   EXPECT_THROW(decode_block(block.substr(0, block.size() - 1), 288, decoded), CorruptDataError);
+}
+
+TEST(TotalsFormatTest, BlocksKeepDifferencesOfEverySizeAndDetectTruncation) {
+  std::mt19937_64 random(1);
+  std::vector<StepCell> cells(1000);
+  for (uint32_t step = 0; step < cells.size(); ++step) {
+    const uint64_t bytes = random();
+    cells[step] = {step, {.bytes = bytes >> random() % 64, .packets = 1ULL << step % 64}};
+  }
+  const std::string block = encode_block(cells, cells.size());
+  std::vector<StepCell> decoded;
+  decode_block(block, cells.size(), decoded);
+  EXPECT_EQ(decoded, cells);
+  for (size_t missing_size = 1; missing_size < 20; ++missing_size) {
+    EXPECT_THROW(decode_block(block.substr(0, block.size() - missing_size), cells.size(), decoded),
+                 CorruptDataError);
+  }
 }
 
 TEST(TotalsFormatTest, VersionOneIsFixedAndOtherVersionsAreRefused) {
