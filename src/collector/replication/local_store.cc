@@ -506,6 +506,15 @@ std::vector<EpochUsage> LocalStore::measure_epochs() {
   return usages;
 }
 
+uint64_t LocalStore::count_partition_bytes(Epoch first, Epoch last) const {
+  uint64_t byte_count = 0;
+  for (auto entry = epoch_bytes_.lower_bound(first);
+       entry != epoch_bytes_.end() && entry->first <= last; ++entry) {
+    byte_count += entry->second.used_bytes;
+  }
+  return byte_count;
+}
+
 uint64_t LocalStore::count_unremoved_bytes() const {
   uint64_t byte_count = 0;
   for (const auto& [epoch, usage] : epoch_bytes_) {

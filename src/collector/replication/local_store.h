@@ -145,6 +145,8 @@ class LocalStore {
   void write_index_files();
   // The non-empty timed epochs, ascending. Also updates get_used_bytes.
   std::vector<EpochUsage> measure_epochs();
+  // The size of the partitions from `first` to `last`, as last measured.
+  uint64_t count_partition_bytes(Epoch first, Epoch last) const;
   // The part of get_used_bytes that failed deletions have left behind.
   uint64_t count_unremoved_bytes() const;
   // Saves the first retained epoch, and deletes the earlier ones that are left. Returns those.

@@ -16,6 +16,9 @@ constexpr int64_t kMaxHeldEpochCount = 2;
 // Totals may never be saved, as with damaged data or a replica that is not upgraded. A day is
 // several times what the totals of 15 days take after an upgrade.
 constexpr int64_t kMaxHoldUs = 86'400 * kSecondUs;
+// In a full store, each resolution keeps at most this share of the size limit. Otherwise totals
+// would displace all flows on a small disk, and then fill it.
+constexpr ByResolution<uint64_t> kMaxTotalsPercents = {40, 10};
 constexpr size_t kRecentEpochCount = 10;
 // Beyond this, an epoch's cache holds the files of its whole hour.
 constexpr uint64_t kMaxEpochBytesPerObjectByte = 4;
@@ -61,6 +64,7 @@ void RetentionPolicy::update_vote(Epoch open_epoch) {
         "reached; give all replicas the same limit, and start any that is down",
         count_retained_bytes() - get_max_bytes(), get_max_bytes());
   }
+  const bool is_full = count_retained_bytes() > get_expiry_bytes();
   const Epoch size_vote = apply_size_limit(open_epoch, epochs);
   const Epoch requested_vote = std::max(apply_age_limit(open_epoch, epochs), size_vote);
   Epoch vote = apply_hold_timeout(requested_vote, apply_hold(requested_vote, epochs));
@@ -73,7 +77,10 @@ void RetentionPolicy::update_vote(Epoch open_epoch) {
     vote = size_vote;
   }
   vote_ = std::max(vote_.load(), vote);
-  for (const Resolution resolution : kResolutions) update_totals_vote(open_epoch, resolution);
+  for (const Resolution resolution : kResolutions) {
+    const uint64_t share_bytes = get_max_bytes() / 100 * kMaxTotalsPercents[resolution];
+    update_totals_vote(open_epoch, resolution, is_full ? share_bytes : UINT64_MAX);
+  }
 }
 
 Epoch RetentionPolicy::apply_hold(Epoch requested_vote, std::span<const EpochUsage> epochs) {
@@ -107,22 +114,29 @@ Epoch RetentionPolicy::apply_hold_timeout(Epoch requested_vote, Epoch held_vote)
 }
 
 // A day's five-minute totals stay until its hourly ones exist, and those stay at least as long.
-void RetentionPolicy::update_totals_vote(Epoch open_epoch, Resolution resolution) {
+void RetentionPolicy::update_totals_vote(Epoch open_epoch, Resolution resolution,
+                                         uint64_t max_bytes) {
   constexpr int64_t kDayLengthUs = 86'400 * kSecondUs;
   const Epoch day_count = totals_.day_counts[resolution];
   const Epoch today =
       get_totals_partition(resolution, timing_.get_start_us(open_epoch) / kDayLengthUs);
   const Epoch first = std::max(get_vote(resolution), get_totals_partition(resolution, 0));
-  for (const EpochSelection& selection : store_.select_epochs(first, today)) {
+  for (const EpochSelection& selection : store_.select_epochs(first, today - 1)) {
     const Epoch partition = selection.epoch;
-    if (partition + day_count >= today ||
-        store_.get_min_age_us(partition) < static_cast<int64_t>(day_count) * kDayLengthUs) {
-      return;
-    }
+    const bool is_old =
+        partition + day_count < today &&
+        store_.get_min_age_us(partition) >= static_cast<int64_t>(day_count) * kDayLengthUs;
+    if (!is_old && store_.count_partition_bytes(partition, today) <= max_bytes) return;
     const Epoch other =
         get_totals_partition(resolution == kHourly ? kFiveMinutes : kHourly, partition);
     const bool has_other = !store_.select_epochs(other, other).empty();
     if (has_other == (resolution == kHourly)) return;
+    if (!is_old) {
+      log_warning(
+          "voting to delete the oldest day of {} totals before its retention age, because the "
+          "store is full and they exceed {} bytes",
+          resolution == kHourly ? "hourly" : "five-minute", max_bytes);
+    }
     totals_votes_[resolution] = partition + 1;
   }
 }
@@ -153,10 +167,14 @@ Epoch RetentionPolicy::apply_age_limit(Epoch open_epoch, std::span<const EpochUs
   return end;
 }
 
+uint64_t RetentionPolicy::get_expiry_bytes() const {
+  const uint64_t max_bytes = get_max_bytes();
+  return max_bytes - max_bytes / 100 * kExpiryMarginPercent;
+}
+
 Epoch RetentionPolicy::apply_size_limit(Epoch open_epoch,
                                         std::span<const EpochUsage> epochs) const {
-  const uint64_t max_bytes = get_max_bytes();
-  const uint64_t expiry_bytes = max_bytes - max_bytes / 100 * kExpiryMarginPercent;
+  const uint64_t expiry_bytes = get_expiry_bytes();
   uint64_t used_bytes = count_retained_bytes();
   Epoch end = kFirstTimedEpoch;
   for (const EpochUsage& usage : epochs) {

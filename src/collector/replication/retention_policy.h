@@ -60,7 +60,8 @@ class RetentionPolicy {
   Epoch apply_size_limit(Epoch open_epoch, std::span<const EpochUsage> epochs) const;
   Epoch apply_hold(Epoch requested_vote, std::span<const EpochUsage> epochs);
   Epoch apply_hold_timeout(Epoch requested_vote, Epoch held_vote);
-  void update_totals_vote(Epoch open_epoch, Resolution resolution);
+  void update_totals_vote(Epoch open_epoch, Resolution resolution, uint64_t max_bytes);
+  uint64_t get_expiry_bytes() const;
   // Without what failed deletions have left behind, which would otherwise cost further epochs.
   uint64_t count_retained_bytes() const {
     return store_.get_used_bytes() - store_.count_unremoved_bytes();

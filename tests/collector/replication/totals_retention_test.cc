@@ -8,9 +8,10 @@ class TotalsRetentionTest : public ShardTest {
  protected:
   static constexpr int64_t kDayLengthUs = 86'400 * kSecondUs;
 
-  StoredObject save_totals(Resolution resolution, Epoch age_days) {
+  StoredObject save_totals(Resolution resolution, Epoch age_days, size_t size = 6) {
     const Epoch partition = get_totals_partition(resolution, now_us_ / kDayLengthUs - age_days);
-    const StoredObject object{{partition, ObjectKind::kLongTermTotals}, SharedBytes("totals")};
+    const StoredObject object{{partition, ObjectKind::kLongTermTotals},
+                              SharedBytes(std::string(size, 't'))};
     get_process(0).replica->write_quorum(now_us_, object, [](int64_t, const QuorumResult&) {});
     run_for(2 * kSecondUs);
     return object;
@@ -116,6 +117,40 @@ TEST_F(TotalsRetentionTest, TheSizeLimitWaitsTwoEpochsForTotals) {
   EXPECT_EQ(get_first_served_epoch(), kFirstTimedEpoch);
   run_for(kTiming.epoch_us);
   EXPECT_LE(get_disk(0).get_used_bytes("epochs"), max_bytes);
+}
+
+TEST_F(TotalsRetentionTest, AFullStoreDeletesTheOldestTotalsBeyondTheirShare) {
+  start_all_replicas({.retention_bytes = 1'000'000});
+  std::vector<StoredObject> steps;
+  std::vector<StoredObject> hours;
+  const auto save_day = [&](Epoch age_days) {
+    hours.push_back(save_totals(kHourly, age_days, 30'000));
+    steps.push_back(save_totals(kFiveMinutes, age_days, 150'000));
+    run_for(2 * kTiming.epoch_us);
+  };
+  const auto count_copies = [&](const std::vector<StoredObject>& objects) {
+    return std::ranges::count_if(objects,
+                                 [&](const auto& object) { return has_valid_copy(1, object); });
+  };
+  for (Epoch age_days = 6; age_days > 1; --age_days) save_day(age_days);
+  EXPECT_EQ(count_copies(steps), 5);  // They exceed their share, but the store has room.
+  save_day(1);
+  EXPECT_EQ(count_copies(steps), 2);
+  EXPECT_TRUE(has_valid_copy(1, steps.back()));
+  EXPECT_EQ(count_copies(hours), 6);  // Those of the days that had five-minute totals must stay.
+  EXPECT_LE(get_disk(1).get_used_bytes("epochs"), 1'000'000);
+}
+
+TEST_F(TotalsRetentionTest, AFullStoreDeletesHourlyTotalsBeyondTheirShare) {
+  start_all_replicas({.retention_bytes = 1'000'000});
+  std::vector<StoredObject> hours;
+  for (Epoch age_days = 12; age_days > 0; --age_days) {
+    hours.push_back(save_totals(kHourly, age_days, 90'000));
+    run_for(2 * kTiming.epoch_us);
+  }
+  EXPECT_FALSE(has_valid_copy(1, hours.front()));
+  EXPECT_TRUE(has_valid_copy(1, hours.back()));
+  EXPECT_LE(get_disk(1).get_used_bytes("epochs"), 1'000'000);
 }
 
 TEST_F(TotalsRetentionTest, AClockResetDeletesOnlyTheTotalsOfFutureDays) {
