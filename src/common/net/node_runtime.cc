@@ -82,7 +82,11 @@ class NodeRuntime::Implementation final : public Transport {
       if (!error) io_context_.stop();
     });
     deliver_tick(tick_interval_us);
-    io_context_.run();
+    while (io_context_.run_one() > 0) {
+      if (!std::exchange(is_tick_due_, false)) continue;
+      run_ready_handlers();
+      asio::post(io_context_, [this, tick_interval_us] { deliver_tick(tick_interval_us); });
+    }
     io_context_.restart();
   }
 
@@ -108,16 +112,23 @@ class NodeRuntime::Implementation final : public Transport {
     }
   }
 
+  // Each TLS record needs a handler, so ticks that are always due would let a connection send only
+  // one record per tick. This never waits, and takes at most a quarter of the last tick's time.
+  void run_ready_handlers() {
+    const int64_t end_us = read_clock_us(CLOCK_MONOTONIC) + last_tick_duration_us_ / 4;
+    while (read_clock_us(CLOCK_MONOTONIC) < end_us && io_context_.poll_one() > 0) continue;
+  }
+
   void deliver_tick(int64_t interval_us) {
+    const int64_t start_us = read_clock_us(CLOCK_MONOTONIC);
     // Ticks fall on multiples of the interval, so that one follows each epoch's end at once.
     tick_timer_.expires_after(std::chrono::microseconds(interval_us - get_time_us() % interval_us));
     for (StateMachine* machine : machines_) machine->handle_tick(get_time_us());
     options_.host->flush_messages(transport_);
     transport_.close_revoked_connections();
     transport_.close_silent_connections();
-    tick_timer_.async_wait([this, interval_us](ErrorCode error) {
-      if (!error) deliver_tick(interval_us);
-    });
+    last_tick_duration_us_ = read_clock_us(CLOCK_MONOTONIC) - start_us;
+    tick_timer_.async_wait([this](ErrorCode error) { is_tick_due_ |= !error; });
   }
 
   // Runs on a thread of the metrics server.
@@ -150,6 +161,8 @@ class NodeRuntime::Implementation final : public Transport {
   TlsTransport transport_;
   std::vector<StateMachine*> machines_;
   int64_t certificate_expiry_seconds_ = 0;
+  bool is_tick_due_ = false;
+  int64_t last_tick_duration_us_ = 0;
   int64_t last_invalid_message_log_us_ = 0;
   uint64_t invalid_message_count_ = 0;
 };

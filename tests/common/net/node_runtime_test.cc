@@ -19,6 +19,7 @@
 #include "common/net/node_clock.h"
 #include "common/net/worker_executor.h"
 #include "tests/support/temporary_directory.h"
+#include "tests/support/tick_handler.h"
 
 namespace flowstitch {
 namespace {
@@ -127,6 +128,25 @@ TEST_F(NodeRuntimeTest, DeliversLargePayloadWithSenderIdentity) {
   EXPECT_EQ(reply->channel, Channel::kUpload);
   EXPECT_EQ(reply->header.view(), "router:1");
   EXPECT_TRUE(reply->payload.view() == payload);
+}
+
+// As on a router whose packets take all of its time.
+TEST_F(NodeRuntimeTest, OverdueTicksDoNotLimitAConnectionToOneTlsRecordEach) {
+  constexpr size_t kRecordCount = 128;
+  EchoServer server(deployment_);
+  NodeRuntime runtime(deployment_, kRouter, {});
+  Transport& transport = runtime.get_transport();
+  transport.send_message(kCollector,
+                         {Channel::kUpload, {}, SharedBytes(std::string(kRecordCount << 14, 'x'))});
+  size_t connected_tick_count = 0;
+  TickHandler slow_handler([&](int64_t /*now_us*/) {
+    if (transport.get_queued_bytes(kCollector) == 0) return runtime.stop();
+    if (transport.get_peer_release(kCollector)) ++connected_tick_count;
+    std::this_thread::sleep_for(std::chrono::milliseconds(100));
+  });
+  runtime.run({&slow_handler}, kMillisecondUs);
+  EXPECT_GT(transport.get_peer_release(kCollector), std::nullopt);
+  EXPECT_LT(connected_tick_count, kRecordCount / 2);
 }
 
 TEST_F(NodeRuntimeTest, ConnectsToServerThatStartsLater) {

@@ -12,6 +12,7 @@
 #include "common/net/node_runtime.h"
 #include "common/net/socket_options.h"
 #include "tests/support/temporary_directory.h"
+#include "tests/support/tick_handler.h"
 
 namespace flowstitch {
 namespace {
@@ -44,13 +45,6 @@ class UnreadServer {
   asio::ip::tcp::acceptor acceptor_{io_context_, {asio::ip::address_v4::loopback(), 0}};
   std::optional<asio::ssl::context> context_;
   std::optional<asio::ssl::stream<asio::ip::tcp::socket>> stream_;
-};
-
-struct TickHandler final : StateMachine {
-  explicit TickHandler(std::function<void(int64_t)> handler) : handler(std::move(handler)) {}
-  void handle_message(int64_t, NodeId, const Message&) override {}
-  void handle_tick(int64_t now_us) override { handler(now_us); }
-  std::function<void(int64_t)> handler;
 };
 
 // Neither message fits into the sockets' buffers, so its bytes stay queued until the close.
