@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "collector/runs/instruction_sets.h"
 #include "collector/runs/integer_codec.h"
+#include "common/base/instruction_sets.h"
 #include "common/batch/part_columns.h"
 
 namespace flowstitch::collector {

@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "collector/index/varint.h"
-#include "collector/runs/instruction_sets.h"
+#include "common/base/instruction_sets.h"
 
 namespace flowstitch::collector {
 namespace {

@@ -5,9 +5,12 @@
 
 namespace flowstitch::collector {
 
-// The level tells the packets of a flow apart. That of a repeated packet differs between the ends.
+// The level and the fingerprint tell the packets of a flow apart. The level of a repeated packet
+// differs between the ends.
 uint64_t EgressTable::make_element(const SampledPacket& packet) {
-  uint64_t hash = packet.role == SampleRole::kRepeated ? UINT64_MAX : packet.level;
+  uint64_t hash = packet.role == SampleRole::kRepeated
+                      ? UINT64_MAX
+                      : uint64_t{packet.level} << 8 | packet.fingerprint;
   for (const uint64_t word : std::bit_cast<std::array<uint64_t, 5>>(packet.key))
     hash = mix_hash(mix_hash(hash, 1), word);
   return hash & ~kIndexMask;
@@ -23,18 +26,22 @@ void EgressTable::add_sample(Epoch sample_epoch, RouterId router, const EdgeSamp
   const SampleRole adjacent_role =
       sample_epoch > epoch_ ? SampleRole::kPreviousEpoch : SampleRole::kNextEpoch;
   for (const SampledPacket& packet : packets) {
-    if (sample_epoch == epoch_ ? packet.is_counted() : packet.role == adjacent_role)
-      packets_.insert(make_element(packet) | (first_index + packet.port));
+    if (sample_epoch == epoch_ ? !packet.is_counted() : packet.role != adjacent_role) continue;
+    const uint64_t element = make_element(packet) | (first_index + packet.port);
+    const auto [position, is_new] = packets_.insert(element);
+    // Identical packets may leave in several samples. The lowest threshold decides whether any has
+    // them, so it must also give their weight.
+    if (!is_new && min_level < egresses_[*position & kIndexMask].min_level) {
+      packets_.erase(position);
+      packets_.insert(element);
+    }
   }
 }
 
 Egress EgressTable::find_egress(const SampledPacket& packet) const {
   const auto element = packets_.find(make_element(packet));
-  Egress egress = element == packets_.end() ? Egress{.min_level = max_min_level_}
-                                            : egresses_[*element & kIndexMask];
-  // A repeated packet follows its flow, whatever its level.
-  if (packet.role == SampleRole::kRepeated) egress.min_level = 0;
-  return egress;
+  return element == packets_.end() ? Egress{.min_level = max_min_level_}
+                                   : egresses_[*element & kIndexMask];
 }
 
 }  // namespace flowstitch::collector

@@ -108,7 +108,11 @@ class SampleScanner {
       const uint64_t random = mix_hash(mix_hash(seed, index++), seed);
       const Egress egress = egresses != nullptr ? egresses->find_egress(packet) : Egress();
       const uint8_t copy_count = egresses != nullptr ? count_joined_copies(packet) : 1;
-      if (!packet.is_counted() || copy_count == 0 || packet.level < egress.min_level) continue;
+      const SampleLevel keyed_min_level = std::max(sample[direction].min_level, egress.min_level);
+      // A repeated packet follows its flow, whatever its level.
+      const bool is_repeated = packet.role == SampleRole::kRepeated;
+      const SampleLevel min_level = is_repeated ? sample[direction].min_level : keyed_min_level;
+      if (!packet.is_counted() || copy_count == 0 || packet.level < min_level) continue;
       WeightedPacket& row = rows.emplace_back(
           WeightedPacket{.key = packet.key,
                          .ingress_port = is_entering ? port_ids[packet.port] : 0,
@@ -118,7 +122,10 @@ class SampleScanner {
                          .egress_router = is_entering ? egress.router : id.source,
                          .tcp_flags = packet.tcp_flags,
                          .copy_count = copy_count});
-      set_weight(std::max(sample[direction].min_level, egress.min_level), random, row);
+      set_weight(min_level, random, row);
+      // The last copies of this packet are sampled together, and may all be missing.
+      if (egresses != nullptr && is_repeated && convert_to_threshold(keyed_min_level) > row.length)
+        row.threshold = kMaxRepeatCount * convert_to_threshold(keyed_min_level);
     }
   }
 

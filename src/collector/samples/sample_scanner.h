@@ -20,9 +20,9 @@ enum class SampleEnds { kIngress, kEgress, kBoth };
 
 struct WeightedPacket {
   FlowKey key;
-  // The packet was sampled with the probability min(1, length / threshold).
+  // A similar row that was not sampled could stand for copy_count times this many bytes.
   uint64_t threshold = 0;
-  uint64_t packets = 0;  // copy_count divided by that, rounded at random.
+  uint64_t packets = 0;  // copy_count divided by the probability of the row, rounded at random.
   uint64_t bytes = 0;
   uint64_t ingress_port = 0;  // Both are results of hash_port_name.
   uint64_t egress_port = 0;

@@ -16,6 +16,7 @@ constexpr uint32_t kEdgeSampleFormatVersion = 1;
 // Bounds on what Protocol Buffers adds to the rows, and to each name.
 constexpr size_t kSampleOverheadBytes = 64;
 constexpr size_t kNameOverheadBytes = 4;
+constexpr uint32_t kMaxStoredLength = (1 << 24) - 1;
 
 template <size_t kAddressSize>
 struct [[gnu::packed]] StoredRow {
@@ -23,7 +24,8 @@ struct [[gnu::packed]] StoredRow {
   uint8_t dst_addr[kAddressSize];
   uint16_t src_port;
   uint16_t dst_port;
-  uint32_t length;
+  uint32_t length : 24;
+  uint8_t fingerprint;
   uint16_t port;
   SampleLevel level;
   uint8_t protocol;
@@ -33,13 +35,15 @@ struct [[gnu::packed]] StoredRow {
 };
 using Ipv4Row = StoredRow<4>;
 using Ipv6Row = StoredRow<16>;
+static_assert(sizeof(Ipv4Row) == 23);
 
 template <typename Row>
 void append_row(const SampledPacket& packet, std::string& rows) {
   const FlowKey& key = packet.key;
   Row row{.src_port = key.src_port,
           .dst_port = key.dst_port,
-          .length = packet.length,
+          .length = std::min(packet.length, kMaxStoredLength),
+          .fingerprint = packet.fingerprint,
           .port = packet.port,
           .level = packet.level,
           .protocol = key.protocol,
@@ -73,6 +77,7 @@ void read_rows(std::string_view rows, uint8_t ip_version, size_t port_count,
     packet.key.protocol = row.protocol;
     packet.key.ip_version = ip_version;
     packet.length = row.length;
+    packet.fingerprint = row.fingerprint;
     packet.port = row.port;
     packet.level = row.level;
     packet.tcp_flags = row.tcp_flags;

@@ -62,6 +62,8 @@ struct SampledPacket {
   SampleRole role = SampleRole::kKeyed;
   // The other packets with equal headers, or for kRepeated the later ones. At most kMaxRepeatCount.
   uint8_t repeat_count = 0;
+  // Further bits of the keyed hash. The sampled packets of a large flow often have equal levels.
+  uint8_t fingerprint = 0;
 
   bool is_counted() const { return role <= SampleRole::kRepeated; }
   bool operator==(const SampledPacket&) const = default;

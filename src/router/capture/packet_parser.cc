@@ -116,13 +116,14 @@ ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
 }
 
 [[gnu::flatten]] size_t parse_packets(std::span<const Packet> packets, ParsedPacket* parsed,
-                                      ParseStatusCounts& status_counts,
+                                      PacketDetails* details, ParseStatusCounts& status_counts,
                                       std::span<const Packet> upcoming_packets) {
   std::array<uint16_t, kMaxParsedPacketCount> other_indexes;
   const size_t other_count =
-      parse_common_packets(packets, parsed, upcoming_packets, other_indexes.data());
+      parse_common_packets(packets, parsed, details, upcoming_packets, other_indexes.data());
   size_t parsed_count = packets.size();
   for (const size_t index : std::span(other_indexes).first(other_count)) {
+    details[index] = {};
     const ParseStatus status = parse_packet(packets[index], parsed[index]);
     if (status == ParseStatus::kParsed) continue;
     ++status_counts[static_cast<size_t>(status)];
@@ -133,6 +134,7 @@ ParseStatus parse_packet(const Packet& packet, ParsedPacket& parsed) {
     for (size_t index = 0, kept_count = 0; index < packets.size(); ++index) {
       if (parsed[index].key.ip_version == 0) continue;
       parsed[index].frame_offset = index - kept_count;
+      details[kept_count] = details[index];
       parsed[kept_count++] = parsed[index];
     }
   }

@@ -46,6 +46,17 @@ struct alignas(64) ParsedPacket {
   }
 };
 
+// The fields of a plain TCP or UDP packet that differ within its flow. All are 0 for other packets.
+struct alignas(16) PacketDetails {
+  uint32_t sequence =
+      0;  // Both numbers are meaningful only for TCP, and 0 unless both are captured.
+  uint32_t acknowledgment = 0;
+  uint32_t ip_length = 0;
+  uint8_t tcp_flags = 0;
+  uint8_t protocol = 0;
+  uint16_t identification = 0;  // 0 for IPv6.
+};
+
 // True if the keys of this IP protocol have ports, or an ICMP type and code.
 bool has_ports(uint8_t protocol);
 
@@ -65,9 +76,9 @@ inline constexpr size_t kMaxParsedPacketCount = 256;
 }
 
 // Writes the IP packets among at most kMaxParsedPacketCount `packets` to the first elements at
-// `parsed`, which must have room for all `packets`, and returns their number. May prefetch half as
-// many `upcoming_packets`.
-size_t parse_packets(std::span<const Packet> packets, ParsedPacket* parsed,
+// `parsed` and `details`, which must have room for all `packets`, and returns their number. May
+// prefetch half as many `upcoming_packets`.
+size_t parse_packets(std::span<const Packet> packets, ParsedPacket* parsed, PacketDetails* details,
                      ParseStatusCounts& status_counts,
                      std::span<const Packet> upcoming_packets = {});
 

@@ -1,10 +1,5 @@
 #pragma once
 
-#include <span>
-#include <string>
-#include <vector>
-
-#include "common/flow/flow_hash.h"
 #include "router/edge/packet_reservoir.h"
 
 namespace flowstitch::router {
@@ -17,15 +12,14 @@ class EdgeSampler {
   EdgeSampler(const Timing& timing, uint64_t seed);
 
   void start_epoch(int64_t start_us);
-  // The arguments are those of a PacketBatch, whose packets lie in the epoch. Does not allocate.
-  void add_packets(std::span<const ParsedPacket> packets, const FlowHash* hashes,
-                   const Packet* first_frame);
+  // The packets lie in the epoch. Does not allocate.
+  void add_packets(const PacketSlice& packets);
   // The result lacks the port names and the observed time. start_epoch must follow.
   EdgeSample take_sample();
 
  private:
-  void add_boundary_packet(const PacketReservoir::Candidate& candidate, const ParsedPacket& packet,
-                           uint64_t header_hash);
+  void add_group(const PacketSlice& packets);
+  void add_boundary_packet(const ParsedPacket& packet, uint64_t header_hash);
 
   Timing timing_;
   Epoch epoch_ = 0;

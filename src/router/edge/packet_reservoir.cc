@@ -2,6 +2,9 @@
 
 #include <algorithm>
 #include <functional>
+#include <random>
+
+#include "common/base/instruction_sets.h"
 
 namespace flowstitch::router {
 namespace {
@@ -18,49 +21,64 @@ void add_repeats(uint8_t count, SampledPacket& packet) {
 
 }  // namespace
 
-PacketReservoir::PacketReservoir(uint64_t seed)
-    : slots_(kSlotCount), watch_bits_((size_t{1} << kWatchBitCount) / 64), random_state_(seed) {
+PacketReservoir::PacketReservoir(uint64_t seed, SampleDirection direction)
+    : is_entering_(direction == SampleDirection::kEntering),
+      slots_(kSlotCount),
+      watch_words_(kWatchWordCount) {
+  std::ranges::generate(draws_, std::mt19937_64(seed));
   entries_.reserve(kMaxEntryCount);
   levels_.reserve(kMaxEntryCount);
   set_min_level(0);
 }
 
-void PacketReservoir::add_packets(std::span<const Candidate> candidates,
-                                  const ParsedPacket* packets) {
+PacketMask PacketReservoir::draw_candidates(const PacketGroup& group, Epoch epoch) {
   // Knuth's linear congruential generator, whose upper bits decide.
   constexpr uint64_t kMultiplier = 6364136223846793005;
   constexpr uint64_t kIncrement = 1442695040888963407;
-  const uint64_t* watch_bits = watch_bits_.data();
-  uint64_t draw = random_state_;
-  for (const Candidate& candidate : candidates) {
-    draw = draw * kMultiplier + kIncrement;
-    const uint64_t max_draw = candidate.length * draw_scale_;
-    const size_t bit = get_watch_bit(candidate.hash);
-    if ((watch_bits[bit / 64] >> bit % 64 & 1) != 0) [[unlikely]]
-      count_repeats(candidate.hash, 1);
-    if (std::min(candidate.hash, draw) >> 32 > max_draw) [[likely]]
-      continue;
-    add_keyed_packet(candidate, packets[candidate.index], SampleRole::kKeyed);
-    add_random_draw(candidate, packets[candidate.index], draw);
+  const size_t count = group.packets.parsed.size();
+  const uint64_t draw_scale = draw_scale_;
+  PacketMask candidates = 0;
+#pragma GCC ivdep
+  for (size_t index = 0; index < count; ++index) {
+    const uint64_t draw = draws_[index] = draws_[index] * kMultiplier + kIncrement;
+    const uint64_t hash = compute_keyed_draw(group.header_hashes[index], epoch);
+    const uint64_t least_draw = hash < draw ? hash : draw;
+    candidates |= make_mask(least_draw >> 32 <= group.lengths[index] * draw_scale, index) |
+                  make_mask(is_watched(hash), index);
   }
-  random_state_ = draw;
+  return candidates;
 }
 
-void PacketReservoir::add_keyed_packet(const Candidate& candidate, const ParsedPacket& packet,
-                                       SampleRole role) {
-  if (candidate.hash >> 32 > candidate.length * draw_scale_) return;
-  if (const uint16_t slot = find_slot(candidate.hash, /*is_random=*/false)) {
-    entries_[slot - 1].packet.port = candidate.port;
+void PacketReservoir::add_packets(const PacketGroup& group, PacketMask indexes, Epoch epoch) {
+  if (indexes == 0) return;
+  PacketMask candidates = 0;
+  run_with_best_instructions([&] { candidates = draw_candidates(group, epoch) & indexes; });
+  while (candidates != 0) {
+    const size_t index = take_first_index(candidates);
+    const Packet& frame = group.packets.get_frame(index);
+    if (is_entering_ ? frame.is_reentering : frame.is_diverted) continue;
+    const ParsedPacket& packet = group.packets.parsed[index];
+    const uint64_t hash = compute_keyed_draw(group.header_hashes[index], epoch);
+    if (is_watched(hash)) count_repeats(hash, 1);
+    add_keyed_packet(packet, hash, SampleRole::kKeyed);
+    if (draws_[index] >> 32 > packet.ip_length * draw_scale_) continue;
+    add_entry(packet, hash, compute_level(packet.ip_length, draws_[index]), SampleRole::kRepeated);
+    // draw_candidates could not know that the later copies in this group repeat an entry.
+    for (size_t later = index + 1; later < group.packets.parsed.size(); ++later) {
+      if (group.header_hashes[later] == group.header_hashes[index])
+        candidates |= indexes & PacketMask{1} << later;
+    }
+  }
+}
+
+void PacketReservoir::add_keyed_packet(const ParsedPacket& packet, uint64_t hash, SampleRole role) {
+  if (hash >> 32 > packet.ip_length * draw_scale_) return;
+  if (const uint16_t slot = find_slot(hash, /*is_random=*/false)) {
+    entries_[slot - 1].packet.port = get_port(packet);
     add_repeats(1, entries_[slot - 1].packet);
   } else {
-    add_entry(candidate, packet, compute_level(candidate.length, candidate.hash), role);
+    add_entry(packet, hash, compute_level(packet.ip_length, hash), role);
   }
-}
-
-void PacketReservoir::add_random_draw(const Candidate& candidate, const ParsedPacket& packet,
-                                      uint64_t draw) {
-  if (draw >> 32 > candidate.length * draw_scale_) return;
-  add_entry(candidate, packet, compute_level(candidate.length, draw), SampleRole::kRepeated);
 }
 
 uint16_t& PacketReservoir::find_slot(uint64_t hash, bool is_random) {
@@ -73,11 +91,17 @@ uint16_t& PacketReservoir::find_slot(uint64_t hash, bool is_random) {
   }
 }
 
-void PacketReservoir::add_entry(const Candidate& candidate, const ParsedPacket& packet,
-                                SampleLevel level, SampleRole role) {
-  if (level < min_level_ || candidate.length == 0) return;
-  entries_.push_back({{packet.key, candidate.length, candidate.port, level, packet.tcp_flags, role},
-                      candidate.hash});
+void PacketReservoir::add_entry(const ParsedPacket& packet, uint64_t hash, SampleLevel level,
+                                SampleRole role) {
+  if (level < min_level_ || packet.ip_length == 0) return;
+  entries_.push_back({{.key = packet.key,
+                       .length = packet.ip_length,
+                       .port = get_port(packet),
+                       .level = level,
+                       .tcp_flags = packet.tcp_flags,
+                       .role = role,
+                       .fingerprint = static_cast<uint8_t>(hash)},
+                      hash});
   index_entry(entries_.size() - 1);
   if (entries_.size() == kMaxEntryCount) raise_min_level();
 }
@@ -91,8 +115,9 @@ void PacketReservoir::index_entry(size_t index) {
   const Entry& entry = entries_[index];
   const bool is_random = entry.packet.role == SampleRole::kRepeated;
   find_slot(entry.hash, is_random) = static_cast<uint16_t>(index + 1);
-  const size_t bit = get_watch_bit(entry.hash);
-  if (is_random) watch_bits_[bit / 64] |= uint64_t{1} << bit % 64;
+  if (!is_random) return;
+  for (const int number : {0, 1})
+    watch_words_[get_watch_index(entry.hash)] |= uint64_t{1} << get_watch_bit(entry.hash, number);
 }
 
 void PacketReservoir::raise_min_level() {
@@ -107,7 +132,7 @@ void PacketReservoir::set_min_level(SampleLevel level) {
   const uint64_t threshold = convert_to_threshold(level);
   draw_scale_ = (kDrawRange + threshold - 1) / threshold;
   std::ranges::fill(slots_, 0);
-  std::ranges::fill(watch_bits_, 0);
+  std::ranges::fill(watch_words_, 0);
   size_t kept_count = 0;
   for (const Entry& entry : entries_) {
     if (entry.packet.level >= level) {

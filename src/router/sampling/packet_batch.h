@@ -22,6 +22,7 @@ struct PacketBatch {
     --size;
     parsed[index] = parsed[size];
     parsed[index].frame_offset += size - index;
+    details[index] = details[size];
     hashes[index] = hashes[size];
   }
 
@@ -32,6 +33,7 @@ struct PacketBatch {
   const Packet* first_frame = nullptr;
   size_t size = 0;
   std::array<ParsedPacket, kCapacity> parsed{};
+  std::array<PacketDetails, kCapacity> details{};
   std::array<FlowHash, kCapacity> hashes{};
   ParseStatusCounts status_counts{};  // Over all calls.
 };

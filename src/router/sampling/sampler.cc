@@ -162,8 +162,10 @@ void Sampler::process_packets(std::span<const Packet> packets) {
     meter_.add_packets({batch_.parsed.data(), batch_.size}, batch_.hashes.data(),
                        packet_contexts_.data());
     if (edge_sampler_ != nullptr)
-      edge_sampler_->add_packets({batch_.parsed.data(), batch_.size}, batch_.hashes.data(),
-                                 batch_.first_frame);
+      edge_sampler_->add_packets({{batch_.parsed.data(), batch_.size},
+                                  batch_.details.data(),
+                                  batch_.hashes.data(),
+                                  batch_.first_frame});
     classify_packets();
     if (flood_detector_.has_prefixes()) count_flood_packets();
     remove_unowned_packets();

@@ -100,6 +100,42 @@ TEST(SampleEstimateTest, FloodsOfIdenticalPacketsHaveTheirTrueSize) {
   expect_bytes_near(network.sum_rows(SampleEnds::kBoth, get_port_if_left).at(1), 2e7, 0.12);
 }
 
+// So many packets of the flow are sampled that most share their level with another one.
+TEST(SampleEstimateTest, JoinsEachPacketOfALargeFlowWithItsOwnEgress) {
+  for (const RouterId other_egress : {RouterId{2}, kDiscardHop}) {
+    SampledNetwork network(3, 1);
+    for (int epoch = 0; epoch < 4; ++epoch) {
+      for (uint16_t identification = 1; identification <= 40'000; ++identification) {
+        network.send_packet({.identification = identification,
+                             .egress = identification % 2 == 0 ? RouterId{1} : other_egress});
+      }
+      network.finish_epoch();
+    }
+    const auto sums = network.sum_rows(SampleEnds::kBoth, get_egress_router);
+    expect_bytes_near(sums.at(1), 8e6, 0.05);
+    expect_bytes_near(sums.at(is_router(other_egress) ? other_egress : kNoRouter), 8e6, 0.05);
+  }
+}
+
+// Of two identical packets, one leaves in the next epoch, whose sample has a lower threshold.
+TEST(SampleEstimateTest, JoinsIdenticalPacketsThatLeaveInTwoEpochsOnce) {
+  SampledNetwork network(3, 1);
+  const auto capture_packets = [&](SampleDirection direction, int64_t offset_us) {
+    for (uint16_t port = 0; port < 5000; ++port)
+      network.capture_packet({.src_port = port, .offset_us = offset_us}, direction);
+  };
+  for (int count = 0; count < 2; ++count) capture_packets(SampleDirection::kEntering, kSecondUs);
+  capture_packets(SampleDirection::kLeaving, kSecondUs);
+  send_distinct_packets(network, {.dst_port = 1, .ingress = 2}, 50'000);
+  network.finish_epoch();
+  capture_packets(SampleDirection::kLeaving, 0);
+  network.finish_epoch();
+  const auto sums = network.sum_rows(SampleEnds::kBoth, [](const WeightedPacket& row) {
+    return row.ingress_router == 0 ? row.egress_router : 0;
+  });
+  expect_bytes_near(sums.at(1), 1e6, 0.12);
+}
+
 // Returns the bytes that the join attributes to the egress, as a share of the true ones.
 double join_repeating_flows(uint16_t flow_count, uint32_t packets_per_flow) {
   SampledNetwork network(2, 1);
@@ -118,6 +154,19 @@ TEST(SampleEstimateTest, JoinsFlowsThatRepeatTheirPackets) {
   EXPECT_NEAR(join_repeating_flows(40'000, 2), 1, 0.1);
   EXPECT_NEAR(join_repeating_flows(20'000, 10), 1, 0.2);
   EXPECT_NEAR(join_repeating_flows(200, 2000), 1, 0.2);
+}
+
+// The busy egress router rarely samples a flow's keyed packet, which stands for 63 of its 100.
+TEST(SampleEstimateTest, IntervalsOfAJoinAllowForUnsampledIdenticalPackets) {
+  constexpr uint16_t kFlowCount = 20;
+  SampledNetwork network(3, 1);
+  for (uint16_t index = 0; index < 100 * kFlowCount; ++index)
+    network.send_packet({.dst_port = static_cast<uint16_t>(1 + index % kFlowCount)});
+  send_distinct_packets(network, {.ingress = 2}, 50'000);
+  network.finish_epoch();
+  const auto sums = network.sum_rows(SampleEnds::kBoth, get_dst_port);
+  for (uint16_t port = 1; port <= kFlowCount; ++port)
+    EXPECT_GE(compute_byte_interval(sums.at(port).bytes, sums.at(port).spread).high, 100 * 100);
 }
 
 // Bug 1300.

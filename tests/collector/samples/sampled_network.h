@@ -67,10 +67,12 @@ class SampledNetwork {
                                 .input_port = is_entering ? sent.port : router::kNoPort,
                                 .output_port = is_entering ? router::kNoPort : sent.port};
     router::ParsedPacket parsed;
-    router::parse_packet(packet, parsed);
-    parsed.copy_metadata(packet);
+    router::PacketDetails details;
+    router::ParseStatusCounts counts{};
+    router::parse_packets({&packet, 1}, &parsed, &details, counts);
     const FlowHash hash = hasher_.hash_key(key);
-    samplers_[is_entering ? sent.ingress : sent.egress].add_packets({&parsed, 1}, &hash, &packet);
+    samplers_[is_entering ? sent.ingress : sent.egress].add_packets(
+        {{&parsed, 1}, &details, &hash, &packet});
   }
 
   // The sample of `silent_router` is lost.

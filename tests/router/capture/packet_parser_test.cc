@@ -4,6 +4,7 @@
 
 #include <random>
 
+#include "router/capture/packet_identity.h"
 #include "tests/support/frame_builder.h"
 
 namespace flowstitch::router {
@@ -127,7 +128,8 @@ TEST(PacketParserTest, ZeroLengthFieldMeansTheLengthOfTheFrame) {
     const Packet packet{.data = frame.data(), .size = size, .uncaptured_size = 100'000U - size};
     ParsedPacket parsed;
     ParseStatusCounts counts{};
-    ASSERT_EQ(parse_packets({&packet, 1}, &parsed, counts), 1);
+    PacketDetails details;
+    ASSERT_EQ(parse_packets({&packet, 1}, &parsed, &details, counts), 1);
     EXPECT_EQ(parsed.ip_length, 100'000);
     EXPECT_NE(parsed.key.dst_port, 0);
   }
@@ -184,7 +186,8 @@ TEST(PacketParserTest, EachPacketOfABatchHasItsOwnLinkType) {
                               Packet{0, frame.data(), size, kLinkTypeEthernet}};
   std::array<ParsedPacket, 2> parsed;
   ParseStatusCounts counts{};
-  EXPECT_EQ(parse_packets(packets, parsed.data(), counts), 1);
+  std::vector<PacketDetails> details(packets.size());
+  EXPECT_EQ(parse_packets(packets, parsed.data(), details.data(), counts), 1);
 }
 
 // A TCP or UDP frame with one inverted bit and a random size. It fills its allocation, so that
@@ -198,6 +201,8 @@ Frame generate_damaged_frame(uint16_t link_type, std::mt19937& random) {
   std::ranges::generate(key.dst_addr, std::ref(random));
   Frame frame = build_ip_headers(key, random() % 2 == 0 ? random() % 64 : random() % 65'000,
                                  static_cast<uint8_t>(random()));
+  if (key.ip_version == 4) store_big_endian_16(frame, kIpv4IdentificationOffset, random());
+  if (key.protocol == IPPROTO_TCP) std::generate_n(frame.end() - 16, 8, std::ref(random));
   if (link_type == kLinkTypeEthernet) {
     frame =
         concatenate_frames({build_ethernet_header(key.ip_version == 4 ? 0x0800 : 0x86DD), frame});
@@ -215,6 +220,7 @@ TEST(PacketParserTest, BatchesMatchSinglePacketsOnMutatedAndTruncatedFrames) {
                     parsed.ttl, parsed.input_port, parsed.output_port);
   };
   std::mt19937 random(1);
+  size_t identified_count = 0;
   for (size_t iteration = 0; iteration < 1000; ++iteration) {
     std::vector<Frame> frames(iteration % (kMaxParsedPacketCount + 1));
     std::vector<Packet> packets;
@@ -232,10 +238,25 @@ TEST(PacketParserTest, BatchesMatchSinglePacketsOnMutatedAndTruncatedFrames) {
     }
     std::vector<ParsedPacket> actual(packets.size());
     ParseStatusCounts counts{};
-    actual.resize(parse_packets(packets, actual.data(), counts));
+    std::vector<PacketDetails> details(packets.size());
+    actual.resize(parse_packets(packets, actual.data(), details.data(), counts));
     ASSERT_EQ(counts, expected_counts) << iteration;
     ASSERT_TRUE(std::ranges::equal(actual, expected, {}, get_fields, get_fields)) << iteration;
+    for (size_t index = 0; index < actual.size(); ++index) {
+      const auto& [sequence, acknowledgment, length, flags, protocol, identification] =
+          details[index];
+      if (protocol != IPPROTO_TCP && identification == 0) continue;
+      ++identified_count;
+      const PacketIdentity identity = {identification,
+                                       protocol == IPPROTO_TCP ? sequence + acknowledgment : 0};
+      ASSERT_EQ(identity, read_packet_identity(packets[index + actual[index].frame_offset]));
+      ASSERT_EQ(std::tie(length, flags),
+                std::tie(actual[index].ip_length, actual[index].tcp_flags));
+    }
   }
+#ifdef __x86_64__
+  EXPECT_GT(identified_count, 1000);
+#endif
 }
 
 }  // namespace

@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <random>
+#include <ranges>
 #include <set>
 
 #include "common/base/error.h"
@@ -50,10 +52,11 @@ EdgeSample sample_random_packets(const SamplerInput& input) {
                         .is_reentering = input.is_scrubbed,
                         .is_diverted = input.is_scrubbed};
     ParsedPacket parsed;
-    EXPECT_EQ(parse_packet(packet, parsed), ParseStatus::kParsed);
-    parsed.copy_metadata(packet);
+    PacketDetails details;
+    ParseStatusCounts counts{};
+    EXPECT_EQ(parse_packets({&packet, 1}, &parsed, &details, counts), 1);
     const FlowHash hash = hasher.hash_key(parsed.key);
-    sampler.add_packets({&parsed, 1}, &hash, &packet);
+    sampler.add_packets({{&parsed, 1}, &details, &hash, &packet});
   }
   return sampler.take_sample();
 }
@@ -67,6 +70,54 @@ TEST(EdgeSamplerTest, TheLinkLayerDoesNotChangeTheSample) {
        {SamplerInput{kLinkTypeEthernet, build_ethernet_header(0)},
         SamplerInput{kLinkTypeEthernet, vlan_header}, SamplerInput{kLinkTypeMpls, {0, 0, 1, 0}}}) {
     EXPECT_TRUE(sample_random_packets(input).directions[0].packets == expected);
+  }
+}
+
+// Several copies of a packet lie in one group, and frames without IP shift the indexes.
+TEST(EdgeSamplerTest, BurstsOfIdenticalPacketsInABatchHaveTheirTrueSize) {
+  constexpr size_t kBatchCount = 2000;
+  constexpr uint32_t kBurstSize = 10;
+  EdgeSampler sampler(Timing(), 1);
+  sampler.start_epoch(0);
+  FlowHasher hasher(HashKey{1});
+  std::array<ParsedPacket, kMaxParsedPacketCount> parsed;
+  std::array<PacketDetails, kMaxParsedPacketCount> details;
+  std::array<FlowHash, kMaxParsedPacketCount> hashes;
+  ParseStatusCounts counts{};
+  for (uint16_t batch = 0; batch < kBatchCount; ++batch) {
+    std::vector<Frame> frames(20);
+    std::vector<Packet> packets;
+    for (uint16_t kind = 0; Frame & frame : frames) {
+      frame =
+          build_ip_headers({{10}, {20}, batch, static_cast<uint16_t>(kind % 4), IPPROTO_UDP}, 100);
+      store_big_endian_16(frame, 4, kind / 4);
+      packets.push_back({.data = frame.data()});
+      packets.insert(packets.end(), kBurstSize,
+                     {.time_us = kSecondUs,
+                      .data = frame.data(),
+                      .size = static_cast<uint16_t>(frame.size()),
+                      .previous = kind % 4 == 1 ? RouterId{1} : kNoRouter,
+                      .next = kind % 4 == 0 ? RouterId{1} : kNoRouter,
+                      .is_reentering = kind % 4 == 2});
+      ++kind;
+    }
+    const size_t count = parse_packets(packets, parsed.data(), details.data(), counts);
+    for (size_t index = 0; index < count; ++index)
+      hashes[index] = hasher.hash_key(parsed[index].key);
+    sampler.add_packets({{parsed.data(), count}, details.data(), hashes.data(), packets.data()});
+  }
+  const EdgeSample sample = sampler.take_sample();
+  for (const SampleDirection direction : kSampleDirections) {
+    std::map<uint16_t, double> bytes_by_port;
+    for (const SampledPacket& packet : sample[direction].packets)
+      bytes_by_port[packet.key.dst_port] +=
+          static_cast<double>(convert_to_threshold(sample[direction].min_level));
+    const auto expected_ports = direction == SampleDirection::kEntering
+                                    ? std::vector<uint16_t>{0, 3}
+                                    : std::vector<uint16_t>{1, 2, 3};
+    ASSERT_TRUE(std::ranges::equal(std::views::keys(bytes_by_port), expected_ports));
+    for (const auto& [port, bytes] : bytes_by_port)
+      EXPECT_NEAR(bytes / (kBatchCount * 5 * kBurstSize * 100), 1, 0.1) << port;
   }
 }
 

@@ -1,6 +1,6 @@
 #pragma once
 
-namespace flowstitch::collector {
+namespace flowstitch {
 
 #ifdef __x86_64__
 
@@ -36,4 +36,4 @@ void run_with_best_instructions(const Function& function) {
 
 #endif
 
-}  // namespace flowstitch::collector
+}  // namespace flowstitch
