@@ -4,18 +4,22 @@ import json
 import subprocess
 import time
 import tomllib
+from collections import Counter
 from contextlib import ExitStack
 from pathlib import Path
 
+import pytest
 from cluster_support import (
     PROGRAM,
     append_table,
     generate_scenario,
+    parse_json_lines,
     run_flowstitch,
     start_cluster,
     wait_until,
 )
 from collectors import find_free_ports, run_process
+from mrt_dumps import encode_dump, make_route, parse_prefix
 
 EPOCH_COUNT = 5
 
@@ -60,6 +64,44 @@ def add_shard(cluster):
     return cluster.first_epoch + 3
 
 
+def check_routes(cluster, directory, shard_epoch, new_url):
+    """The added shard has no table of its own. The origin changes with its second epoch."""
+    epoch_seconds = cluster.description["epoch_us"] // 10**6
+    for origin, epoch in enumerate((cluster.first_epoch, shard_epoch + 1), 1):
+        table = {parse_prefix(text): make_route(origin) for text in ("0.0.0.0/0", "::/0")}
+        (directory / "rib").write_bytes(encode_dump(epoch * epoch_seconds, table))
+        cluster.run_client("routes", "import", directory / "rib", f"--url={new_url}")
+    for first_epoch, url in [(cluster.first_epoch, cluster.api_urls[0]), (shard_epoch, new_url)]:
+        options = ["query", *format_period(cluster, first_epoch), f"--url={url}", "--format=jsonl"]
+        expected = Counter()
+        for row in parse_json_lines(cluster.run_client(*options, "--group-by=epoch")):
+            expected[1 if row["epoch"] <= shard_epoch else 2] += row["bytes"]
+        rows = parse_json_lines(cluster.run_client(*options, "--group-by=src_as"))
+        assert len(rows) == 2 and {row["src_as"]: row["bytes"] for row in rows} == expected
+
+
+def format_period(cluster, first_epoch):
+    epoch_seconds = cluster.description["epoch_us"] // 10**6
+    end_epoch = cluster.first_epoch + EPOCH_COUNT
+    return [f"--from={first_epoch * epoch_seconds}", f"--to={end_epoch * epoch_seconds}"]
+
+
+def check_samples(cluster, shard_epoch):
+    """Includes the epoch before the added shard, whose samples arrive in its first epoch."""
+    options = [*format_period(cluster, shard_epoch - 1), "--group-by=epoch", "--format=json"]
+
+    def find_complete_rows():
+        answer = json.loads(cluster.run_client("query", "--sampled", *options))
+        return answer["summary"]["sample"]["gap_count"] == 0 and answer["rows"]
+
+    expected = Counter()
+    for flow in cluster.read_dump("truth"):
+        if flow["epoch"] >= shard_epoch - 1:
+            expected[flow["epoch"]] += flow["bytes"]
+    rows = wait_until(find_complete_rows, 60)
+    assert {row["epoch"]: row["bytes"] for row in rows} == pytest.approx(expected, rel=0.1)
+
+
 def test_added_shard_takes_half_of_the_later_flows_and_no_answer_changes(tmp_path):
     scenario_path = write_scenario(tmp_path)
     with start_cluster(
@@ -94,6 +136,8 @@ def test_added_shard_takes_half_of_the_later_flows_and_no_answer_changes(tmp_pat
             f"--url=https://{new_collector['api_address']}",
         ]
         assert "ask a collector of shard 0" in run_flowstitch(*options, expected_status=1).stderr
+        check_routes(cluster, tmp_path, shard_epoch, f"https://{new_collector['api_address']}")
+        check_samples(cluster, shard_epoch)
 
         period = {"epoch": cluster.first_epoch, "epoch_count": shard_epoch - cluster.first_epoch}
         routes = ["flows", "records", "epochs", "coverage", "billing", "matrix", "links"]
@@ -116,3 +160,5 @@ def test_added_shard_takes_half_of_the_later_flows_and_no_answer_changes(tmp_pat
         expected_responses = read_responses()
         stack.close()  # Stops the added shard.
         assert read_responses() == expected_responses
+        options = ["query", "--sampled", *format_period(cluster, cluster.first_epoch)]
+        assert cluster.run_client(*options, expected_status=1) == ""
