@@ -61,3 +61,6 @@ has while routers reverse their direction. The link's metric now moves only the 
 With that metric from the start, the link gave no gap in any of three runs, one of them at full size. That relies on a grant of standby entries, which cannot reach a closed epoch: a link that first carries
 traffic less than the feed's and the controller's delay (about 0.5 s) before an epoch's end should leave an `unassigned` gap in it. With the test's epochs of 4 s that would be one run in eight, so the test
 brings the link up with a high metric first, as operators do.
+
+A later check confirmed the loop ([bug 1485](bugs/1485-transient-loop-is-an-overflow.md)) and the late version ([bug 1484](bugs/1484-new-link-at-an-epochs-end.md)). The high metric had also hidden a much more
+frequent gap, in the epoch before the link ([bug 1483](bugs/1483-gap-before-a-new-link.md)).

@@ -39,7 +39,7 @@ A replica of 0.6.0 stores objects of any kind without reading them, so the log n
 - The log is never deleted. An entry has the index and the changed files: at 2,000 routers, 2.6 MB for the first and 0.39 MB for a new token.
 - `publish` at 2,000 routers took 8.8 and 8.9 s, against 7.1 and 10.9 s for 0.6.0 (first and second revision, single runs at a load of 60).
 - Two offline publishers can create branches. Nodes refuse the other one, and `--override-nodes` ends that.
-- A revocation or hash key that 0.6.0 only copied is not recovered from the nodes if the directory is restored before the first new revision. The nodes keep it.
+- A hash key that 0.6.0 only copied, or a revocation that [fewer than two collectors](bugs/1482-copied-revocation-after-a-restore.md) have, is not recovered from the nodes if the directory is restored before the first new revision. The nodes keep it.
 
 ## Checks
 

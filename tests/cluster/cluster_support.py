@@ -7,6 +7,7 @@ import signal
 import ssl
 import subprocess
 import time
+import urllib.error
 import urllib.parse
 import urllib.request
 from contextlib import contextmanager
@@ -123,6 +124,18 @@ class Cluster:
 
     def get_json(self, path, collector_index=0, **parameters):
         return json.loads(self.get_text(path, collector_index, **parameters))
+
+    def wait_for_answer(self, path, collector_index=0, **parameters):
+        """Repeats a request that a collector refuses because its peers are starved of CPU time."""
+
+        def find_answer():
+            try:
+                return self.get_json(path, collector_index, **parameters)
+            except urllib.error.HTTPError as error:
+                if error.code != 503:
+                    raise
+
+        return wait_until(find_answer, 100)
 
 
 @contextmanager

@@ -129,3 +129,47 @@ def test_replaced_api_token_is_not_handed_out_again(shard):
     (shard.directory / "authority/api.token").write_text(40 * "7")
     result = run_in(shard.directory, "publish", expected_status=2)
     assert "authority/api.token differs" in result.stderr
+
+
+def test_offline_revision_that_races_an_online_one_gets_advice_that_works(shard):
+    run_in(shard.directory, "token", "create", "auditor")
+    run_in(shard.directory, "publish")
+    offline_directory = shard.copy_directory("offline")
+    shard.stacks[0].close()
+    run_in(offline_directory, "token", "revoke", "analyst")
+    run_in(offline_directory, "publish", "--offline")
+    shutil.copy(offline_directory / "revision", shard.get_host_directory(0))
+    run_in(shard.directory, "token", "revoke", "auditor")
+    run_in(shard.directory, "publish")
+    shard.start_collector(0)
+    shard.wait_for_tokens(["auditor"], [0])
+    wait_until(lambda: all(map(shard.is_healthy, range(3))), 60)
+    message = run_in(shard.directory, "publish", expected_status=2).stderr
+    assert "another branch" in message and "copy the file" not in message
+    run_in(shard.directory, "publish", "--override-nodes")
+    shard.wait_for_tokens([])
+
+
+def test_node_logs_that_it_ignores_an_offline_revision_from_an_outdated_directory(shard):
+    run_in(shard.directory, "publish")
+    backup = shard.copy_directory("backup")
+    run_in(shard.directory, "token", "revoke", "analyst")
+    run_in(shard.directory, "publish")
+    run_in(backup, "publish", "--offline")
+    shutil.copy(backup / "revision", shard.get_host_directory(0))
+    (log_path,) = shard.get_host_directory(0).parent.glob("*.log")
+    wait_until(lambda: "revision 2 is on another branch" in log_path.read_text(), 60)
+    shard.wait_for_tokens([])
+
+
+@pytest.mark.parametrize("host_count, names", [(1, ["analyst"]), (3, [])])
+def test_backup_takes_a_revocation_that_was_only_copied_to_several_collectors(
+    shard, host_count, names
+):
+    run_in(shard.directory, "publish")
+    backup = shard.copy_directory("backup")
+    run_in(shard.directory, "token", "revoke", "analyst")
+    for index in range(host_count):
+        shutil.copy(shard.directory / "access.toml", shard.get_host_directory(index))
+    run_in(backup, "publish")
+    assert run_in(backup, "token", "list").stdout.split()[2::2] == names

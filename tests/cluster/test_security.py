@@ -108,7 +108,7 @@ def test_revoked_router_and_controller_lose_access_and_their_new_keys_are_accept
                     return True
 
         def list_silent_routers():
-            gaps = cluster.get_json("/v1/report")["gaps"]
+            gaps = cluster.wait_for_answer("/v1/report")["gaps"]
             return [gap["router"] for gap in gaps if gap["reason"] in ("no_manifest", "fenced")]
 
         cluster.run_client("revoke", "etcd-3", expected_status=2)

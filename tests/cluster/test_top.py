@@ -73,16 +73,7 @@ def wait_for_flood(cluster, get_answer):
 
 
 def get_top(cluster, collector_index=0, **parameters):
-    """Repeats a request that a collector refuses because its peers are starved of CPU time."""
-
-    def find_answer():
-        try:
-            return cluster.get_json("/v1/top", collector_index, **parameters)
-        except urllib.error.HTTPError as error:
-            if error.code != 503:
-                raise
-
-    return wait_until(find_answer, 100)
+    return cluster.wait_for_answer("/v1/top", collector_index, **parameters)
 
 
 @contextmanager

@@ -6,6 +6,7 @@
 #include <functional>
 #include <future>
 #include <nlohmann/json.hpp>
+#include <set>
 #include <stop_token>
 #include <thread>
 #include <utility>
@@ -90,10 +91,15 @@ ClusterState fetch_cluster_state(const Deployment& deployment) {
   }
   ClusterState cluster;
   std::map<size_t, size_t> node_counts;
+  std::set<std::string> revoked_digests;
   for (size_t index = 0; index < requests.size(); ++index) {
     try {
       const CollectorState state = requests[index].second.get();
       add_collector_answer(state.reports, deployment.directory, cluster);
+      for (const auto& [digest, owner] : state.reports.revocations()) {
+        if (!revoked_digests.insert(digest).second)
+          cluster.known.confirmed_revocations[digest] = owner;
+      }
       if (!state.reports.has_revision_log()) throw Error("collector-{} runs release 0.6.0", index);
       node_counts[index] = state.reporting_node_count;
     } catch (const Error& error) {

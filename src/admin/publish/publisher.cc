@@ -192,11 +192,17 @@ uint64_t choose_revision_number(const Deployment& deployment, const KnownRevisio
         id.digest.empty() ? id.number <= parent_number : parent && parent->includes(id);
     if (is_ancestor || overrides_nodes) continue;
     const auto node = deployment.parse_node_id(node_id);
+    const std::string name = node ? deployment.get_node_name(*node) : node_id;
+    if (std::ranges::count(known.revisions, id, &Revision::get_id) > 0) {
+      throw InputError(
+          "{} has a revision {} on another branch than the cluster's revision {}; --override-nodes "
+          "replaces it, and keeps only its revocations and hash keys",
+          name, id.number, parent->get_number());
+    }
     throw InputError(
         "{} has a revision {} that the collectors lack; to keep its changes, copy the file `{}` "
         "from that host to {}, and to discard them, use --override-nodes",
-        node ? deployment.get_node_name(*node) : node_id, id.number, kRevisionFileName,
-        deployment.directory);
+        name, id.number, kRevisionFileName, deployment.directory);
   }
   return number + 1;
 }

@@ -45,11 +45,13 @@ std::string remove_draft_lines(const std::string& text) {
   return result;
 }
 
+std::string compute_file_digest(const FileContents& files, const std::string& name) {
+  return files.contains(name) ? compute_digest(files.at(name)) : "";
+}
+
 std::string compute_configuration_digest(const FileContents& files) {
   std::string text;
-  for (const std::string name : kConfigurationFileNames) {
-    text += (files.contains(name) ? compute_digest(files.at(name)) : "") + "\n";
-  }
+  for (const char* name : kConfigurationFileNames) text += compute_file_digest(files, name) + "\n";
   return compute_digest(text);
 }
 
@@ -66,6 +68,9 @@ std::string compute_configuration_digest(const Revision& revision) {
 struct BaseDigests {
   std::string merged;  // Of the last revision that the directory includes.
   std::string sent;    // Of the last revision that it has signed.
+  // Results of compute_file_digest for the directory's own tables at that signing, which the
+  // revision may have replaced.
+  std::map<std::string, std::string> tables;
 };
 
 fs::path get_base_path(const Deployment& deployment) {
@@ -78,11 +83,14 @@ BaseDigests load_base_digests(const Deployment& deployment) {
   BaseDigests digests;
   std::getline(stream, digests.merged);
   std::getline(stream, digests.sent);
+  for (const char* name : kHostTableFileNames) std::getline(stream, digests.tables[name]);
   return digests;
 }
 
-void save_base_digests(const Deployment& deployment, const BaseDigests& digests) {
-  write_file(get_base_path(deployment), digests.merged + "\n" + digests.sent + "\n");
+void save_base_digests(const Deployment& deployment, BaseDigests digests) {
+  std::string text = digests.merged + "\n" + digests.sent + "\n";
+  for (const char* name : kHostTableFileNames) text += digests.tables[name] + "\n";
+  write_file(get_base_path(deployment), text);
 }
 
 void record_merged_revision(const Deployment& deployment, const Revision& revision) {
@@ -111,8 +119,15 @@ void merge_configuration(const Deployment& deployment, const Revision& parent, b
   const std::string local = compute_configuration_digest(files);
   const std::string published = compute_configuration_digest(parent);
   const BaseDigests base = load_base_digests(deployment);
-  if (local == published || (is_descendant && published == base.merged) || published == base.sent)
+  if (local == published || (is_descendant && published == base.merged)) return;
+  if (published == base.sent) {
+    // That publication was interrupted before it stored the tables of its options.
+    for (const auto& [name, digest] : base.tables) {
+      if (parent.has_content(name) && compute_file_digest(files, name) == digest)
+        store_table(deployment, name, *parent.find_content(name));
+    }
     return;
+  }
   if (local != base.merged || !is_descendant) {
     const fs::path rejected_directory = fs::path(deployment.directory) / "rejected";
     if (!is_forced) {
@@ -173,6 +188,7 @@ void merge_access_lists(const Deployment& deployment, const KnownRevisions& know
   for (const RevisionPointer& revision : known.revisions) {
     list.add_revocations(revision->parse_access_list().revoked_keys);
   }
+  list.add_revocations(known.confirmed_revocations);
   for (const auto& [digest, owner] : list.revoked_keys) {
     if (!original.revoked_keys.contains(digest))
       messages.push_back("Took the revocation of " + owner);
@@ -324,8 +340,11 @@ void merge_hash_keys(const Deployment& deployment, const KnownRevisions& known) 
 }
 
 void record_signed_revision(const Deployment& deployment, const Revision& revision) {
-  save_base_digests(deployment,
-                    {load_base_digests(deployment).merged, compute_configuration_digest(revision)});
+  BaseDigests base = load_base_digests(deployment);
+  base.sent = compute_configuration_digest(revision);
+  const FileContents files = read_configuration(deployment);
+  for (auto& [name, digest] : base.tables) digest = compute_file_digest(files, name);
+  save_base_digests(deployment, std::move(base));
 }
 
 void record_published_revision(const Deployment& deployment, const Revision& revision) {

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -19,6 +20,9 @@ struct KnownRevisions {
   std::vector<RevisionPointer> revisions;  // Distinct. More than one if some node is behind.
   // The tokens that any collector accepts. Empty if none has answered.
   std::optional<std::set<std::string>> token_digests;
+  // As AccessList::revoked_keys, for those that two collectors have. A copy of access.toml can
+  // bring them without a revision. One collector does not suffice, because it may be compromised.
+  std::map<std::string, std::string> confirmed_revocations;
 
   void add_revision(const RevisionPointer& revision);  // Ignores null.
   // The parent of the next revision, or null.

@@ -50,8 +50,9 @@ ApiResponse serve_node_reports(const ApiContext& context, const RevisionServer& 
   const std::string access_path = get_access_list_path(context.deployment.get_authority_path());
   if (context.deployment.signed_files || std::filesystem::exists(access_path)) {
     auto& tokens = *message.mutable_accepted_tokens();
-    const auto list = AccessListWatcher(access_path).get_list();
+    const auto list = AccessListWatcher(access_path).get_list(/*max_age_us=*/0);
     for (const auto& [name, token] : list->tokens) tokens.add_digests(token.digest);
+    message.mutable_revocations()->insert(list->revoked_keys.begin(), list->revoked_keys.end());
   }
   return {.body = message.SerializeAsString(), .content_type = "application/octet-stream"};
 }

@@ -6,6 +6,7 @@
 #include <array>
 #include <cmath>
 
+#include "collector/coverage/unused_links.h"
 #include "collector/history/unlisted_traffic.h"
 #include "common/base/error.h"
 #include "common/base/invariant.h"
@@ -161,8 +162,8 @@ EpochReport::EpochReport(std::shared_ptr<const ManifestAnalysis> analysis,
     : analysis_(std::move(analysis)) {
   const bool keeps_analysis = previous != nullptr && previous->analysis_ == analysis_;
   const EpochRecordings& recordings = analysis_->recordings;
-  EpochRoutes routes(config.timing, snapshot.epoch, history, list_active_flags(recordings),
-                     list_edge_flags(config, snapshot.epoch));
+  EpochRoutes routes(config.timing, snapshot.epoch, remove_unused_new_links(history, recordings),
+                     list_active_flags(recordings), list_edge_flags(config, snapshot.epoch));
   const bool has_same_paths =
       previous != nullptr && routes.has_same_paths(previous->paths_->get_routes());
   paths_ = keeps_analysis && has_same_paths

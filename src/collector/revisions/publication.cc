@@ -89,6 +89,12 @@ void commit_revision(const ApiContext& context, RevisionServer& server, const Re
   if (head.id == revision.get_id()) return;  // A client repeats a request whose answer was lost.
   recover_revision(context, server, head.id);
   const RevisionPointer stored = server.get_revision();
+  if (stored && revision.follows(stored->get_id()) && !revision.follows(head.id)) {
+    throw InputError(
+        "shard 0 has agreed on a revision {} that this collector's offline revision {} lacks; "
+        "--override-nodes discards the former",
+        head.id.number, stored->get_number());
+  }
   if (!revision.follows(head.id)) {
     throw InputError("revision {} does not descend from the cluster's revision {}",
                      revision.get_number(), head.id.number);

@@ -141,12 +141,19 @@ RevisionPointer RevisionFollower::read_copied_revision() {
   const std::pair version(last_write_time(path, error), file_size(path, error));
   if (std::exchange(file_version_, version) == version) return nullptr;
   const RevisionPointer revision = load_revision(directory, directory);
+  if (!revision) return nullptr;
+  const LoadedDeployment& installed = get_installed();
   try {
-    return revision && needs_revision(get_installed(), *revision, self_) ? revision : nullptr;
+    if (needs_revision(installed, *revision, self_)) return revision;
+    if (installed.revision && !installed.revision->includes(revision->get_id()) &&
+        !revision->follows(installed.id)) {
+      throw InputError("revision {} is on another branch than this node's revision {}",
+                       revision->get_number(), installed.id.number);
+    }
   } catch (const InputError& refusal) {
     log_warning("ignoring {}: {}", path.string(), refusal.what());
-    return nullptr;
   }
+  return nullptr;
 }
 
 std::string RevisionFollower::find_restart_reason(const Deployment& deployment) const {

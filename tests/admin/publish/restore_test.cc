@@ -340,6 +340,24 @@ TEST_F(RestoreTest, EditAfterALostAnswerIsNoConflict) {
   EXPECT_EQ(publish_revision()->get_deployment().routers[0].record_budget, 8);
 }
 
+TEST_F(RestoreTest, TableStaysAfterALostAnswer) {
+  publish_revision({.replacements = {{kInterfacesFileName, "former"}}});
+  cluster_.revisions = {sign_revision({.replacements = {{kInterfacesFileName, "new"}}})};
+  set_budget(8);
+  const RevisionPointer revision = publish_revision();
+  EXPECT_EQ(*revision->find_content(kInterfacesFileName), "new");
+  EXPECT_EQ(revision->get_deployment().routers[0].record_budget, 8);
+}
+
+TEST_F(RestoreTest, TableThatIsStoredAfterALostAnswerIsAnEdit) {
+  cluster_.revisions = {sign_revision(
+      {.replacements = {{kInterfacesFileName, "sent"}, {kIsisRoutersFileName, "sent"}}})};
+  store_table(source_, kIsisRoutersFileName, "later");
+  const RevisionPointer revision = publish_revision();
+  ASSERT_TRUE(revision->has_content(kInterfacesFileName));
+  EXPECT_EQ(*revision->find_content(kIsisRoutersFileName), "later");
+}
+
 TEST_F(RestoreTest, AddedNodesKeepTheirKeysAlsoInARenewal) {
   update_source({write_links("a,b,1\nb,c,1\nc,d,1\n")}, 0, {{"c3", "c4", "c5"}});
   publish_before_and_after_restore();

@@ -289,6 +289,53 @@ TEST_F(ReportTest, UsesOnlyEarlierRoutesForAnEpochWithoutAHistory) {
   EXPECT_NE(summaries.get_summary(kEpoch)->revision(), summary.revision());
 }
 
+// A direct link from a to c comes up after the epoch, but within the feed's time error.
+class NewLinkTest : public ReportTest {
+ protected:
+  NewLinkTest() {
+    constexpr int64_t kErrorUs = 12 * kSecondUs;
+    inputs.history.set_time_error_us(kErrorUs);
+    inputs.history.set_begin_us(inputs.history.begin_us() - kErrorUs);
+    inputs.history.set_end_us(inputs.history.end_us() + kErrorUs);
+    inputs.add_link_event(kTiming.epoch_us + 10 * kSecondUs, {0, 2});
+  }
+
+  void expect_unassigned_path() {
+    const pb::CoverageSummary summary = publish_summary();
+    EXPECT_EQ(summary.path_count(), 6);
+    EXPECT_EQ(summary.min_listed_coverage(), 0);
+  }
+};
+
+TEST_F(NewLinkTest, IsNoGapOfAnEpochInWhichItCarriedNoPacket) {
+  const pb::CoverageSummary summary = publish_summary();
+  EXPECT_EQ(summary.incomplete_history_reason(), "");
+  EXPECT_EQ(summary.path_count(), 4);
+  EXPECT_EQ(get_min_coverage(summary), 1);
+  EXPECT_EQ(summary.gaps_size(), 0);
+}
+
+TEST_F(NewLinkTest, IsListedIfItsSourceHasSentAPacket) {
+  add_traffic({0}, /*exit=*/2);
+  expect_unassigned_path();
+}
+
+TEST_F(NewLinkTest, IsListedIfItsTargetHasReceivedAPacket) {
+  inputs.manifests.find(2)->second.add_observed_hops(pack_hops(0, kNoRouter));
+  expect_unassigned_path();
+}
+
+TEST_F(NewLinkTest, IsListedIfOneEndMayHaveMissedAPacket) {
+  inputs.add_drop(inputs.manifests.find(2)->second, 10, 30);
+  expect_unassigned_path();
+}
+
+TEST_F(NewLinkTest, IsAlsoRemovedFromTheStatesOfLaterChanges) {
+  inputs.add_link_event(kTiming.epoch_us + 11 * kSecondUs, {0, 1, 1, false});
+  EXPECT_EQ(publish_summary().path_count(), 4);
+  EXPECT_EQ(publish_summary().gaps_size(), 0);
+}
+
 TEST_F(ReportTest, DoesNotRecomputeForUnrelatedObjects) {
   const uint64_t revision = publish_summary().revision();
   store.write_quorum({{kEpoch, ObjectKind::kVersion}});
@@ -306,6 +353,7 @@ TEST_F(ReportTest, ARevisionKeepsThePartsWhoseInputsAreUnchanged) {
     return report;
   };
   inputs.has_history = false;
+  add_traffic({0}, /*exit=*/2);  // On the link that the last history adds.
   transit_manifest.add_batches()->set_sequence(4);
   const EpochReportPointer without_batch = revise_report();
   store.write_quorum({{kEpoch, ObjectKind::kBatch, 1, 1, 4}});

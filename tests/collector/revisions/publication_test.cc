@@ -65,6 +65,17 @@ TEST_F(PublicationTest, OnlyOneOfTwoPublishersWinsAndItsRequestMayBeRepeated) {
   EXPECT_REFUSAL(post_revision(later_loser, 1), "does not descend");
 }
 
+TEST_F(PublicationTest, OfflineRevisionBesideAnAgreedOneThatNoNodeGotCanBeContinued) {
+  post_revision(publish_revision(), 1);
+  post_revision(sign_revision(), 0);  // Collector 0 then fails for good.
+  set_budget(7);
+  cluster_.revisions = {publish_revision({.is_offline = true})};
+  servers_[1].store_revision(cluster_.get_newest());
+  EXPECT_REFUSAL(post_revision(sign_revision(), 1), "--override-nodes");
+  post_revision(sign_revision({.names_ancestors = false}), 1);
+  EXPECT_EQ(servers_[1].get_revision()->get_deployment().routers[0].record_budget, 7);
+}
+
 TEST_F(PublicationTest, LogStoresAnUnchangedFileOnce) {
   post_revision(publish_revision());
   set_budget(7);

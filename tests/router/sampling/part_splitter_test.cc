@@ -1,5 +1,6 @@
 #include "router/sampling/part_splitter.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include <bit>
@@ -111,6 +112,14 @@ TEST(PartSplitterTest, KeepsAllProbesOfATracerouteWithMoreTtlsThanParts) {
     table.add_packet(1, int64_t{50} * probe, probe / 3);
   EXPECT_EQ(table.read_record(1).sum_parts().packets, 120);
   EXPECT_EQ(table.read_record(1).sum_parts().ttl, (TtlRange{1, 39}));
+}
+
+// Open bug 1485.
+TEST(PartSplitterTest, APacketThatLoopsUntilItsTtlExpiresIsNoLoss) {
+  SplitTable table;
+  for (uint16_t ttl = 62; ttl > 0; ttl -= 2) table.add_packet(1, 0, ttl, 1000, 7);
+  EXPECT_EQ(table.count_packets_with_ttl(1, {62, 62}), 1);
+  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(table.splitter.get_uncounted_packet_count(), 0), "uncounted");
 }
 
 TEST(PartSplitterTest, AFloodWithRandomTtlsDoesNotDisplaceTheMostFrequentTtl) {
