@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <memory>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -30,16 +31,21 @@ RoutingStatePointer make_state_with_links(const RoutingStatePointer& state,
 
 EpochHistoryPointer remove_unused_new_links(const EpochHistoryPointer& history,
                                             const EpochRecordings& recordings) {
-  const std::vector<Link>& first_links = history->states.front()->get_links();
+  if (history->first_late_state_index >= history->states.size()) return history;
+  const std::span states(history->states);
   const auto get_ends = [](const Link& link) { return std::pair(link.source, link.target); };
   const auto is_unused_new_link = [&](const Link& link) {
-    return !std::ranges::binary_search(first_links, get_ends(link), {}, get_ends) &&
+    const auto has_link = [&](const RoutingStatePointer& state) {
+      return std::ranges::binary_search(state->get_links(), get_ends(link), {}, get_ends);
+    };
+    return std::ranges::none_of(states.first(history->first_late_state_index), has_link) &&
            !may_have_used_neighbor(recordings.routers[link.source], link.target) &&
            !may_have_used_neighbor(recordings.routers[link.target], link.source);
   };
-  if (std::ranges::none_of(history->states, [&](const RoutingStatePointer& state) {
-        return std::ranges::any_of(state->get_links(), is_unused_new_link);
-      })) {
+  if (std::ranges::none_of(states.subspan(history->first_late_state_index),
+                           [&](const RoutingStatePointer& state) {
+                             return std::ranges::any_of(state->get_links(), is_unused_new_link);
+                           })) {
     return history;
   }
   auto result = std::make_shared<EpochHistory>();

@@ -6,8 +6,8 @@
 namespace flowstitch::collector {
 
 // A feed's time error makes the routes over a new link count before it is up, and so before any
-// version can name it. Returns `history` without each link that its first state lacks, and for
-// which both ends prove that they had neither a packet nor a claim.
+// version can name it. Returns `history` without each link that only its late states have, and
+// for which both ends prove that they had neither a packet nor a claim.
 EpochHistoryPointer remove_unused_new_links(const EpochHistoryPointer& history,
                                             const EpochRecordings& recordings);
 

@@ -22,6 +22,9 @@ struct RoutingPeriod {
 // The routes of one epoch and of a guard interval on each side. Thread-safe while const.
 struct EpochHistory {
   std::vector<RoutingStatePointer> states;  // Distinct; never empty.
+  // The events of the states from this index on follow the epoch and its guard interval, so those
+  // states count only because of the feed's time error.
+  size_t first_late_state_index = SIZE_MAX;
   // If routes are unknown, every state has one period, which spans the epoch.
   std::vector<RoutingPeriod> periods;
   std::string incomplete_reason;  // Empty if the feeds observed every area for all of that time.

@@ -104,13 +104,16 @@ void HistoryBuilder::add_periods(Epoch epoch, const std::map<AreaId, AreaTimelin
   for (const auto& [area, timeline] : timelines) {
     error_us = std::max(error_us, timeline.time_error_us);
   }
-  const int64_t last_us = timing_.get_end_us(epoch) + timing_.get_guard_us() + error_us;
+  const int64_t end_us = timing_.get_end_us(epoch) + timing_.get_guard_us();
+  const int64_t last_us = end_us + error_us;
   LinksByArea links;
   for (const auto& [key, step] : interleave_changes(timelines)) {
     if (!history.periods.empty()) history.periods.back().end_us = key.first + error_us;
     for (const auto& [area, change] : step.changes) apply_change(*change, links[area]);
     history.periods.push_back(
         {step.earliest_us - error_us, last_us + error_us, add_state(unite_areas(links), history)});
+    if (step.earliest_us <= end_us || history.periods.size() == 1)
+      history.first_late_state_index = history.states.size();
   }
 }
 

@@ -319,8 +319,11 @@ TEST_F(RevisionTest, UpgradedNodeTakesTheRevisionThatItInstalledBeforeItsUpgrade
   EXPECT_TRUE(offer_revision(revision, kRouterA));
 }
 
-TEST_F(RevisionTest, RevisionOfRelease6Opens) {
-  const std::string directory = "tests/data/revision-0.6.0";
+// The parameter is a release. Earlier ones had no revisions.
+class StoredReleaseTest : public testing::TestWithParam<std::string> {};
+
+TEST_P(StoredReleaseTest, RevisionOpens) {
+  const std::string directory = "tests/data/revision-" + GetParam();
   const RevisionPointer revision = load_revision(directory, directory);
   ASSERT_TRUE(revision);
   EXPECT_EQ(revision->get_id(), RevisionId{1});
@@ -330,6 +333,8 @@ TEST_F(RevisionTest, RevisionOfRelease6Opens) {
   EXPECT_TRUE(list.tokens.contains("analyst"));
   EXPECT_EQ(list.revoked_keys.size(), 1);  // Not its proof.
 }
+
+INSTANTIATE_TEST_SUITE_P(Releases, StoredReleaseTest, testing::Values("0.5.0", "0.6.0"));
 
 }  // namespace
 }  // namespace flowstitch

@@ -353,7 +353,6 @@ TEST_F(ReportTest, ARevisionKeepsThePartsWhoseInputsAreUnchanged) {
     return report;
   };
   inputs.has_history = false;
-  add_traffic({0}, /*exit=*/2);  // On the link that the last history adds.
   transit_manifest.add_batches()->set_sequence(4);
   const EpochReportPointer without_batch = revise_report();
   store.write_quorum({{kEpoch, ObjectKind::kBatch, 1, 1, 4}});
