@@ -1,11 +1,12 @@
 #include "router/live/interface_monitor.h"
 
 #include <linux/rtnetlink.h>
+#include <net/if.h>
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <array>
 #include <cstring>
-#include <set>
 #include <utility>
 
 #include "common/base/elapsed.h"
@@ -73,7 +74,6 @@ bool InterfaceMonitor::maintain_filters(int64_t now_us) {
 
 InterfaceMonitor::Notifications InterfaceMonitor::read_notifications() {
   Notifications notifications;
-  std::set<int> tc_deletion_indexes;
   while (true) {
     // Each notification is one datagram, of which only the start is needed.
     struct {
@@ -88,18 +88,19 @@ InterfaceMonitor::Notifications InterfaceMonitor::read_notifications() {
       if (errno != ENOBUFS) throw Error("cannot read interface changes: {}", strerror(errno));
       notifications.has_unverifiable_interface = true;
       for (auto& [index, interface] : interfaces_) interface.needs_check = true;
-    } else if (message.header.nlmsg_type == RTM_DELLINK) {
-      const auto entry = interfaces_.find(message.link.ifi_index);
-      notifications.has_unverifiable_interface |= entry == interfaces_.end() ||
-                                                  entry->second.removed_us ||
-                                                  tc_deletion_indexes.contains(entry->first);
-    } else if (message.header.nlmsg_type == RTM_DELTFILTER ||
-               message.header.nlmsg_type == RTM_DELQDISC) {
-      tc_deletion_indexes.insert(message.traffic_control.tcm_ifindex);
     }
     static_assert(offsetof(ifinfomsg, ifi_index) == offsetof(tcmsg, tcm_ifindex));
-    if (const auto entry = interfaces_.find(message.link.ifi_index); entry != interfaces_.end()) {
+    const auto entry = interfaces_.find(message.link.ifi_index);
+    const int type = message.header.nlmsg_type;
+    // A bridge announces the loss of a port with its own family.
+    if (type == RTM_DELLINK && message.link.ifi_family != AF_BRIDGE) {
+      notifications.has_unverifiable_interface |=
+          entry == interfaces_.end() || std::exchange(entry->second.has_link_deletion, true) ||
+          entry->second.has_tc_deletion;
+    }
+    if (entry != interfaces_.end()) {
       entry->second.needs_check = true;
+      entry->second.has_tc_deletion |= type == RTM_DELTFILTER || type == RTM_DELQDISC;
     }
     notifications.has_change = true;
   }
@@ -146,6 +147,17 @@ bool InterfaceMonitor::scan_interfaces(const KernelInterfaces& kernel_interfaces
   });
 }
 
+void InterfaceMonitor::check_filters(int interface_index, Interface& interface) {
+  if (!std::ranges::all_of(interface.filters, &FilterAttachment::is_attached)) {
+    // If it has been deleted since the listing, read_notifications decides about a gap.
+    std::array<char, IF_NAMESIZE> name{};
+    if (if_indextoname(interface_index, name.data()) == nullptr && errno == ENXIO) return;
+    log_warning("the capture filter of interface {} was removed", interface.name);
+    interface.filters.clear();
+  }
+  interface.has_tc_deletion = false;
+}
+
 std::vector<int> InterfaceMonitor::update_filters(const KernelInterfaces& kernel_interfaces,
                                                   int64_t deadline_us) {
   const auto uses_tcx = [](const Interface& interface) {
@@ -155,11 +167,7 @@ std::vector<int> InterfaceMonitor::update_filters(const KernelInterfaces& kernel
   size_t tcx_count = 0;
   for (const auto& [index, kernel_interface] : kernel_interfaces) {
     Interface& interface = interfaces_[index];
-    if (std::exchange(interface.needs_check, false) &&
-        !std::ranges::all_of(interface.filters, &FilterAttachment::is_attached)) {
-      log_warning("the capture filter of interface {} was removed", interface.name);
-      interface.filters.clear();
-    }
+    if (std::exchange(interface.needs_check, false)) check_filters(index, interface);
     if (count_needed_filters(interface) == 0) {
       interface.filters.clear();
     } else if (interface.filters.size() != count_needed_filters(interface)) {
@@ -272,6 +280,7 @@ void InterfaceMonitor::update_role(const InterfaceMap& map, const KernelInterfac
   interface.role = role;
   interface.master_index = kernel_interface.master_index;
   interface.removed_us.reset();
+  interface.has_link_deletion = false;
   interface.carries_captured_vlan = false;
 }
 

@@ -104,7 +104,9 @@ class InterfaceMonitor {
     // The egress filter is attached first and detached last, because without it every arrival
     // looks discarded.
     std::list<FilterAttachment> filters;
-    bool needs_check = false;  // Its filters may have changed.
+    bool needs_check = false;        // Its filters may have changed.
+    bool has_tc_deletion = false;    // Of a filter or qdisc, since the last check.
+    bool has_link_deletion = false;  // The notification may follow the scan that sets removed_us.
     std::string attach_error;
     bool is_use_logged = false;
   };
@@ -136,6 +138,7 @@ class InterfaceMonitor {
   // Returns the indexes of the interfaces that lacked their filters.
   std::vector<int> update_filters(const KernelInterfaces& kernel_interfaces, int64_t deadline_us);
   void update_tunnel_kinds(const KernelInterfaces& kernel_interfaces);
+  static void check_filters(int interface_index, Interface& interface);
   void schedule_checks();
   static size_t count_needed_filters(const Interface& interface);
   void attach_filters(int interface_index, bool is_ethernet, FilterHook hook, Interface& interface);

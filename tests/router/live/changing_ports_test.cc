@@ -1,5 +1,6 @@
 // Ports, links and interfaces that change while the source runs.
 #include <filesystem>
+#include <future>
 
 #include "tests/router/live/live_fixture.h"
 
@@ -174,6 +175,25 @@ TEST_P(ChangingPorts, AnInterfaceThatIsUpAtOnceButHasHadNoCarrierIsNoGap) {
   EXPECT_EQ(get_gap_us(read_ports().at("added")), initial_gap_us);
   run_ip("link add port0 up type veth peer name peer2\nlink set peer2 up\nlink set peer2 down");
   EXPECT_TRUE(read_totals().has_drop);
+}
+
+// The kernel first announces that the interface is down, and the scan for that already lacks it.
+TEST_P(ChangingPorts, AnInterfaceThatIsDeletedDuringAScanIsNoGap) {
+  constexpr int kPortCount = 16;  // With both hooks.
+  add_ports(kPortCount);
+  for (int index = 0; index < kPortCount; ++index) run_ip(fmt::format("link set port{} up", index));
+  start_process(make_map({{"in0", ""}, {"port*", ""}}));
+  read_totals();
+  for (int index = 0; index < kPortCount; ++index) {
+    auto deletion = std::async(std::launch::async, [index] {
+      return system(fmt::format("ip link del port{}", index).c_str());
+    });
+    while (deletion.wait_for(std::chrono::seconds(0)) != std::future_status::ready)
+      EXPECT_EQ(read_totals(), Totals{}) << index;
+    ASSERT_EQ(deletion.get(), 0);
+    EXPECT_EQ(read_totals(), Totals{}) << index;
+  }
+  expect_working_capture();
 }
 
 // The notifications overflowed the default socket buffer, and the kernel's reserve of per-CPU
