@@ -58,7 +58,7 @@ std::set<uint64_t> PortHistories::add_ports(const std::vector<std::string>& name
 
 void PortHistories::remove_other_ports(const std::vector<std::string>& names,
                                        Epoch first_unsaved_epoch, int64_t removed_us) {
-  for (auto port = ports_.begin() + std::ssize(names) - 1; port != ports_.end();) {
+  for (auto port = ports_.begin() + (std::ssize(names) - 1); port != ports_.end();) {
     const bool has_name = port->name.text[0] != 0;
     if (has_name && port->name.removed_us == 0) {
       port->name.removed_us = removed_us;
