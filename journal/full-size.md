@@ -26,7 +26,7 @@ A link event got its version after 15 s in the median. By the report's estimate,
 3. With streamed uploads and a merge on arrival, how far is the close from what plain TCP needs on the same hosts, when every table is full? Are a flood's bystanders spared
    there, and how soon does `watch` alert with 1,000 routers? The same 36 hosts answer that.
 4. What breaks first at the next target, and does the credits' window limit the upload over new connections and with a site cut off? Whether a replica copes with
-   twice the records, and the leader with four times the pairs, needs the full flow scale: 24 collectors and 54 hosts of routers, for three epochs.
+   twice the records, and the leader with four times the pairs, needs the full flow scale: 24 collectors and 54 hosts of routers, for three epochs. The replay lagged there, so two repeats had 72.
 5. What does a replica of the next target spend its CPU time on? One shard with an eighth of the flows gives it the same records and manifests, on 18 hosts.
 6. Does anything depend on routers sharing a host? 400 routers on 102 hosts of one core, with three collectors, answer that.
 
@@ -157,3 +157,86 @@ Epochs 2, 3 and 6 are within about twice the lower figure at 90% of the collecto
 | CPU seconds of the collectors; the controllers; the routers | 195 to 200; 61 to 66; 251 to 266 | 220 to 241; 97 to 102; 479 to 505 |
 
 I expected these budgets to overflow in the surges, and they did not. So this shows what standby and the live view cost, nearly twice the routers' CPU time, and nothing of what standby gains.
+
+## The next target
+
+`bench/collector/multiple_hosts/run DIRECTORY prepare --target next --epochs 3 --seed 811 --partition-epoch 3 --flood-epoch 3` gives 2,000 routers with budgets from 64,000 to 4 million, 650 million flows per epoch, 2,000 link changes per hour and
+50 more within 10 s of epoch 2. The budgets add up to 538 million, and about 500 million records were saved, or 1.3 GB per replica. All runs had that seed and other hosts; each cost 110 to 135 core-hours, and run 8 cost 17.
+
+| Run | Commit and hosts | Verdict | Client's report, epochs 1 to 3 | Version sent: median, worst | Worst replay lag |
+|---|---|---|--:|--:|--:|
+| 7 | e3afd904 with three windows of credits; 24 collectors, 54 hosts of routers | None: fetched before eight hosts had finished | 50, 103, 127 s | 3.7 s, 10.9 s | 65 s |
+| 8 | 5b07d444; one shard, an eighth of the flows and budgets, no cut | All five held | 9.2, 15.6, 9.6 s | 4.3 s, 11.0 s | 1.6 s |
+| 10 | 55ec99fc; 72 hosts of routers | All five held | 43, 81, 68 s | 4.0 s, 14.9 s | 63 s |
+| 12 | As 95cc20b1's event loop and planner; the controllers on their own hosts | All five held | 19.8, 21.3, 28.9 s | 1.9 s, 8.3 s | 6 s |
+
+Runs 7 and 10 measure the testbed. In run 7 the hypervisor withheld 39% of one host. In run 10 the workers of the two busiest routers had five threads, and needed up to six cores.
+The runs found four faults of the product: [a start that never ended](admitted-time.md#2000-routers-that-start-together), [a window that new connections cannot fill](upload-credits.md#new-connections), and two in [core routers](core-router-claims.md).
+
+### Where the time goes
+
+Run 12, in seconds after the epoch's end, when half, 90% and all of the nodes had finished. The cut-off collectors of epoch 3 finish after their return.
+
+| Phase | Epoch 1 | Epoch 2 | Epoch 3, one site cut off and a flood |
+|---|--:|--:|--:|
+| Encoded | 0.2, 1.1, 6.5 | 0.2, 1.0, 6.2 | 0.3, 0.8, 6.3 |
+| Saved | 3.5, 6.9, 18.5 | 2.6, 4.6, 16.9 | 8.9, 13.9, 20.9 |
+| Merged, repeats included | 16.7, 17.0, 17.6 | 19.0, 26.8, 32.0 | 37.5, 78.4, 86.2 |
+| Reported | 20.3, 22.2, 22.8 | 22.5, 25.9, 30.7 | 32.5, 79.4, 106.9 |
+| A client's first report; its complete one; its first search | 7.8; 19.8; 21.2 | 9.1; 21.3; 24.8 | 13.1; 28.9; 38.2 |
+
+**The limit is about 4.5 to 6.5 s:** 1.3 GB at the 200 to 330 MB/s that plain TCP reached on such hosts in runs 6 and 11, the first batch and three round trips. It was not measured on these hosts. The target is 10 s, and the report takes twice that.
+
+| Run 12, epoch 2 | Hosts | Computing | Replay | Sending, kernel | On disk | Withheld by the hypervisor | Waiting | For |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| Until 90% were encoded, at 1.0 s | Routers | 53% | 27% | 7% | 0% | 9% | 5% | Nothing |
+| Until 90% were saved, at 4.6 s | Routers | 24% | 32% | 5% | 0% | 8% | 30% | Credits and acknowledgements |
+| | Collectors | 46% | 0% | 18% | 2% | 11% | 22% | Batches, at 317 MB/s |
+| Until the last was saved, at 16.9 s | Its host | 19% | 37% | 0% | 0% | 36% | 8% | Cores |
+| | Collectors | 73% | 0% | 4% | 0% | 4% | 18% | Nothing: merges and incomplete reports |
+| Until 90% had reported, at 25.9 s | Collectors | 67% | 0% | 4% | 0% | 4% | 25% | Nothing |
+
+- **The tail is 12 s of the 21.** The last routers are core routers, on hosts that lost a third of their cores and spent another third on the replay. Their packets, their encoder and their TLS compete there. No run has had routers with cores of their own, so the product's share of that tail is unknown.
+- **The report follows the last router by 5.6 s in the median, and 9 s at the 90%.** By then the routing history has arrived, and a [report with it](additive-report.md#a-real-epoch-of-the-next-target) takes 19 CPU seconds, beside a merge that repeats for each late router. All 24 replicas compute it.
+- **The cut doubles the upload's time,** and the cause is not known. The same cut cost nothing in runs 7, 10 and 11.
+- **A replica** used about 190 CPU seconds per epoch, with runs and the oracle's reads, and up to 13 GB. The leader needed 7 GB.
+- **The controller's plans are poor here:** 0.06 to 0.14 for the worst path, with one table loaded 7 to 15 times, against 0.2 to 0.45 in run 8. The worst listed path was 0, and 27% to 29% of the flows were missing, against 56% with ingress only.
+
+## Suvara's size on 102 hosts of one core
+
+Run 9, of 44949108, with `--target suvara --skew 1 --seed 20417`: 400 routers, 12 million flows of eight packets, and three collectors of 8 cores, in three sites 80 ms apart. All five promises held, and no flow but a flood's was missing.
+
+| Phase | Epoch 1 | Epoch 2 | Epoch 3, one site cut off | Epoch 5, a flood of 30 million flows |
+|---|--:|--:|--:|--:|
+| Encoded | 0.2, 0.3, 0.9 | 0.1, 0.3, 1.0 | 0.1, 0.3, 0.3 | 0.2, 0.3, 1.0 |
+| Saved | 1.0, 1.4, 1.9 | 0.7, 1.0, 1.4 | 0.8, 1.0, 1.5 | 1.2, 1.7, 2.0 |
+| Reported | 3.7, 4.0, 4.0 | 1.7, 1.7, 1.7 | 1.8, 41.8, 41.8 | 2.7, 2.8, 2.8 |
+| A client's complete report; its first search | 3.6; 4.1 | 1.7; 1.8 | 1.8; 1.9 | 2.7; 2.8 |
+
+The limit is about 1.1 s, for 0.25 GB at 330 MB/s, the first batch and three round trips. Until 90% of epoch 2 was saved, the routers' hosts waited 69% of the time, and the collectors computed 42%, sent 23% and waited 30%.
+The last router had the busiest host, whose one core also ran its replay. A version was sent after 0.14 s in the median and 0.23 s at worst. Why the first epoch's merge took 2 s longer was not examined.
+
+## The design target with the edge sample, totals and the faster planner
+
+Run 11, of 84684c11, on a new seed, 3623, and the hosts and events of run 6. One collector had only four cores around the end of epoch 3. All five promises held. Plain TCP needed 3.5 to 4.2 s on the median host, so **the limit is about 4 to 4.6 s**.
+
+| Phase | Epoch 1 | Epoch 2 | Epoch 3, one collector at half speed | Epoch 4, one site cut off |
+|---|--:|--:|--:|--:|
+| Encoded | 0.8, 1.1, 2.7 | 0.6, 0.9, 1.5 | 0.6, 0.9, 1.7 | 0.6, 0.9, 1.8 |
+| Saved | 2.9, 3.3, 7.2 | 2.6, 4.0, 7.0 | 2.6, 3.9, 6.4 | 2.7, 3.7, 5.6 |
+| Merged, repeats included | 7.6, 7.8, 7.8 | 7.2, 7.8, 8.0 | 6.9, 7.2, 8.3 | 6.5, 49.3, 51.7 |
+| Reported | 8.4, 8.9, 9.1 | 8.1, 9.0, 9.4 | 7.7, 8.8, 9.5 | 7.2, 49.4, 51.4 |
+| A client's complete report; its first search | 8.1; 8.8 | 7.9; 8.3 | 7.7; 8.4 | 6.6; 7.1 |
+
+| Run 11, epoch 2 | Hosts | Computing | Replay, other roles | Sending, kernel | On disk | Withheld by the hypervisor | Waiting | For |
+|---|---|--:|--:|--:|--:|--:|--:|---|
+| Until 90% were saved, at 4.0 s | Routers | 26% | 20% | 5% | 0% | 9% | 40% | Credits and acknowledgements |
+| | Collectors | 35% | 3% | 8% | 1% | 20% | 33% | Batches, at 207 MB/s |
+| Until the last was saved, at 7.0 s | Its host | 30% | 25% | 0% | 0% | 36% | 10% | Cores |
+| Until 90% had reported, at 9.0 s | Collectors | 47% | 3% | 2% | 0% | 14% | 34% | The last router |
+
+- **The first epoch's upload is no longer slower:** 90% were saved after 3.3 s, against 5.9 s in run 6. Neither the slow collector nor the cut delayed the client.
+- **The report is later than in run 6.** These hosts were slower, and a core router was last in five of six epochs. That led to the [fix of the event loop](core-router-claims.md#one-tls-record-per-tick), after which the design target has not run.
+- **Missing bytes** were 8.8%, against 11.2% on run 6's seed, with 22% to 23% of the flows. The worst listed path was 0 to 0.26.
+- **A version** was sent after 0.77 s in the median and 4.2 s at worst, with the leader on a collector's host. After the cut, a follower led within 3.2 s, and sent its first own version after 8 s.
+- **A replica** used 86 CPU seconds per epoch with runs, against 106 in run 6.
