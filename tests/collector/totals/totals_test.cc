@@ -170,6 +170,17 @@ TEST_F(TotalsTest, AShardThatLostItsTotalsMakesTheRowsIncomplete) {
             "15000,5,0.0\n42000,0,0.75\n");
 }
 
+TEST_F(TotalsTest, EpochsThatALimitDeletedBeforeTheirTotalsAreAGap) {
+  add_epochs(0, 8);
+  save_totals();
+  add_epochs(8, 20);
+  shards_[1].store.set_first_served_epoch(kNewYear + 12);
+  expire_epochs(17);
+  EXPECT_EQ(read_columns({"bytes", "incomplete_epoch_count", "min_coverage"},
+                         {{"kind", "protocols"}, {"interval", "5m"}}),
+            "30000,0,0.75\n40000,5,0.0\n107000,2,0.0\n180000,0,0.75\n");
+}
+
 TEST_F(TotalsTest, HourlyTotalsKeepSumsAndPeaksOnceTheStepsHaveExpired) {
   add_epochs(0, 70);
   add_epochs(kDayEpochCount, kDayEpochCount + 10);
@@ -238,6 +249,31 @@ TEST_F(TotalsTest, IncompletePairsOfAnHourAddUpOverTheShardsThatHadItsSamples) {
                           select_started_epochs(timing, kDayUs, kDayUs + kHourLengthUs)};
   const SeriesRows rows(deployment_, query, kFiveMinutesUs, 0, answers);
   EXPECT_EQ(rows.compute_rows("pair").at(0).incomplete_count, 8);
+}
+
+TEST_F(TotalsTest, AnHourlyRateCountsTwelveTimesAmongFiveMinuteRates) {
+  std::vector<pb::TotalsList> answers(1);
+  const auto add_day = [&](int64_t day, int64_t step_us, uint32_t step_count, uint64_t bps) {
+    const auto seconds = static_cast<uint64_t>(step_us / kSecondUs);
+    std::vector<StepCell> cells;
+    for (uint32_t step = 0; step < step_count; ++step) {
+      cells.push_back({step, {.bytes = bps * seconds / 8, .epoch_count = seconds / 60}});
+    }
+    pb::Totals& totals = *answers[0].add_totals() =
+        make_empty_totals(day * kDayUs, step_us, kDayUs / step_us);
+    const std::vector blocks = {std::pair(std::string(), encode_block(cells, totals.step_count()))};
+    totals.set_tables(kPortSeries, encode_table(blocks));
+  };
+  add_day(1, kHourLengthUs, 1, 8000);
+  add_day(2, kFiveMinutesUs, 227, 80);
+  const SeriesQuery query{kPortSeries, select_started_epochs(kTotalsTiming, kDayUs, 3 * kDayUs)};
+  const auto compute_percentile = [&] {
+    return SeriesRows(deployment_, query, kFiveMinutesUs, 0, answers).compute_rows("")[0].p95_bps;
+  };
+  EXPECT_EQ(compute_percentile(), 8000);  // 11 of 239 rates are discarded.
+  answers[0].mutable_totals()->RemoveLast();
+  add_day(2, kFiveMinutesUs, 228, 80);
+  EXPECT_EQ(compute_percentile(), 80);
 }
 
 TEST_F(TotalsTest, NothingIsWrittenOrReleasedUntilAllReplicasAreUpgraded) {
