@@ -20,7 +20,11 @@ Hourly totals are written once a day's flows have expired, so they never need a 
 The first version released an epoch when its own digest and its predecessor's matched. A unit test found the hole: once the predecessor is hidden, its digest is no longer listed, so a late record there
 went unnoticed. An epoch now stays served until its successor is released too.
 
-An absolute hold would deadlock a full disk, which cannot save totals. The size limit therefore waits two epochs without progress, and the age limit waits forever.
+An absolute hold would deadlock a full disk, which cannot save totals. The size limit therefore waits two epochs without progress, and the age limit one to two days.
+At first the age limit waited forever, so one epoch that could not be summed, or one replica of 0.6.0, kept all flows until the disk was 90% full. That epoch also stopped the later steps of its day.
+
+At first the size limit deleted only flows. In a testbed with a limit of 12 MB, the totals had taken 0.8 MB after 110 epochs, and nothing bounded them. On a disk smaller than 400 days of totals they would
+displace all flows and then fill it. A full store now keeps 40% of its limit for five-minute totals and 10% for hourly ones. Deleting totals only after all flows was rejected, because the store would then hold four epochs for good.
 
 The simulation's profile `totals` has shards, an added shard, retention limits and wipes. It detects a missing hold and a merge that adds duplicates. It found no fault in the protocol in 60 seeds.
 
@@ -33,6 +37,36 @@ The first ranking sent mean bytes per day as integers. For a period from 1970 th
 
 At 400 routers and a load of 75, 190 series took 0.4 to 1.3 s cached and up to 2.8 s from the disk. Two changes followed, and a repetition was abandoned at a load of 360, so their gains are unmeasured:
 the default is 100 series, and the percentile skips rates below its heap, which had 36% of the CPU time. Adding up the steps had 29% and decoding 22%. All links took 8.4 s; a histogram per day and series would be the next step.
+
+### All links
+
+200 days of 3,040 links (175 million cells), cached, with identical output:
+
+| Change | CPU seconds | Seconds | Load |
+|---|--:|--:|--:|
+| None | 17.6 to 18.4 | 4.4 to 5.2 | 64 to 69 |
+| Decoding by column without branches, selection instead of a heap, and requests in the files' order (not timed separately) | 11.1 to 11.7 | 1.8 to 1.9 | 41 to 43 |
+| No work for absent columns | 10.8 to 10.9 | 2.3 to 2.4 | 44 |
+| None, alternating with the next row | 19.0 to 20.6 | 6.7 to 8.8 | 110 to 127 |
+| All of these, on 16 threads instead of 8 | 10.5 to 11.3 | 3.6 to 4.6 | 108 to 130 |
+
+A year thus takes about 20 CPU seconds, and still misses 2 s on eight cores. Decoding has a quarter of the time, and the rest is spread out. A further factor needs each day's rates in descending order, so that
+a percentile reads only the first few. That works only for tables that one shard keeps.
+
+The first request for pairs with seven unsaved epochs of 120 routers took 0.35 to 0.65 CPU seconds, mostly in the join of the edge samples, and the second 0.04. That was left as it is.
+
+## Checks against the truth
+
+- Two shards, 10 routers and 40 epochs, with a killed router, one cut off for 15 epochs, a wiped replica and a shard without a quorum: before and after expiry, protocols equaled the dumped flows, and links and ports
+  equaled `matrix`. No port or prefix was too high, and each that was too low had incomplete epochs.
+- With one shard paused for 100 epochs, the other went on saving totals and expiring flows.
+- With a size limit of 18 epochs, a wipe and a stopped replica, the totals of 100 epochs equaled the sums that were read while each epoch was retained.
+- 93,000 rows of 35 minutes, an hour and a week had the percentiles and peaks that a script computed from their five-minute bytes.
+
+## Truncated responses
+
+A query that ran during a shard's first expiry ended with "stream truncated". The collector had aborted it on purpose, but only its log had the cause. A trailer would need the final chunk, after which other HTTP clients
+take the body for complete. The cause is therefore an extension of a chunk header that no data follows. On three full disks, 231 requests succeeded.
 
 ## Sources and their cost
 
