@@ -298,6 +298,28 @@ TEST(RandomMergeTest, EpochsKeepTheirStatedBoundsAndCountNoPacketTwice) {
   }
 }
 
+// The epoch's manifest changes its bounds, and the previous epoch's then makes both equal.
+TEST(RandomMergeTest, ALateManifestWithOtherBoundsGivesANewRevisionAndMerge) {
+  for (uint64_t seed = 0; seed < 20; ++seed) {
+    SCOPED_TRACE(seed);
+    RandomNetwork network(seed);
+    constexpr Epoch kMergedEpoch = kFirstEpoch + 1;
+    const auto read_input = [&] {
+      return MergeInput{network.store.read_local(kMergedEpoch),
+                        network.store.read_local(kMergedEpoch - 1)};
+    };
+    EpochMerger merger(kMergedEpoch, kShortTiming, {});
+    merger.merge_objects(read_input(), {});
+    for (const Epoch epoch : {kMergedEpoch, kMergedEpoch - 1}) {
+      const uint64_t former_revision = read_input().compute_revision(kShortTiming);
+      network.store.write_quorum(make_bounds_manifest(epoch, Timing{60, 4, 2}));
+      const MergeInput input = read_input();
+      ASSERT_NE(input.compute_revision(kShortTiming), former_revision);
+      ASSERT_TRUE(merger.merge_objects(input, {}) == merge_epoch(input, kShortTiming, {}));
+    }
+  }
+}
+
 // A revision names one result in every release. The digest is from a merger without KeyJoiner's
 // time proofs, which read all records of a flow unless their TTLs were equal.
 TEST(RandomMergeTest, GivesTheOverlaysOfEarlierReleases) {
