@@ -53,7 +53,7 @@ CPU ns per flow of `write_hunt_history`, 12 to 24 million rows, on a Xeon at a l
 - **Four states were slower than two,** 215 against 139 ns for all decoding. GCC vectorized them, and without that it spilled them. With busy hyperthreads the number of instructions matters, not the latency.
   A state stays below 2^63 after three bins exactly if it was below 2^33 times the product of their weights, so one test serves three. That took decoding to 116 ns and encoding from 200 to 145.
 - **The states and the sparser votes cost 0.15 bytes per flow.** The goal of a few percent fewer bytes is missed.
-- **The verification decoded every batch again.** The run now lists the checksum of the batch whose records the writer hashed, and only other bytes are decoded. The synced file is still decoded whole.
+- **The verification decoded every batch again.** The run then listed the checksum of the batch whose records the writer hashed, and only other bytes were decoded. That was [unsafe](#injected-faults), and the figures below predate its removal.
 - **The address rollup** keeps 12 instead of 72 bytes per entry, in 256 partitions, and merges the sorted sequences of a bucket. On small inputs it was no faster, because its entries were assembled in a buffer
   and copied, which stalls on the stores: 97 ns in one function. They are now written in place.
 - Padding the columns against conflicts in the cache sets, and selections instead of indexed pointers in the decoder, gained nothing that the noise would show.
@@ -78,6 +78,28 @@ In the same pair, the run grew from 21.54 to 21.63 bytes per flow. The two lists
 Two epochs share few addresses, so their hour's rollup costs as much as their own, which a whole hour avoids. The goal of 2.2 µs is thus not shown, and 1.5 is missed. The writer and the verification alone take 1.33, or 3 times their share of the limit.
 Twenty routers' upload for the newest epoch was answered 0.27 to 0.71 s after its end with the backlog, and after 0.49 to 0.64 s without it. The complete report was not timed.
 
+## Injected faults
+
+23 faults were injected into the writer, one at a time, and three replicas compacted 45,000 random records with parts, translations and both IP versions.
+
+| Fault | Batches not decoded again (9a467a3c) | Now |
+|---|---|---|
+| 8 before the writer's hash: swapped ports, two other swapped columns, no durations, no TTLs, a dropped row, swapped IPv6 halves, a lost part, all parts united | **Batches deleted, records lost** | Refused |
+| 14 others in the decoder, the sort, the hour's merge and the encoder | Refused | Refused |
+| The hour's merge marks every record as a flow | Saved | Refused |
+
+A hash that the writer computes from its own decoder's output says nothing about that decoder, so the verification decodes each batch through `BatchReader::read_records` again. In one program with a switch,
+`compaction/run --backlog` with 2 epochs of 6 million went from 2.56 to 2.74 µs per flow, in one run each at a load of over 100. The final build took 2.68 and 2.88. The last fault passed because record hashes omit
+merge results, so the rows must now add up to the epochs' flow counts and bytes. Other merge results are only compared between the orders; the raw records allow computing them again.
+
+A testbed run of 75 epochs (10 routers, two shards, floods, 461,962 records) gave equal rows, groups, exports, digests, bills and coverage from batches and from runs. The runs had the same bytes with 60 KB of sort memory,
+after kills that left temporary files, and after a full disk.
+
+## Two workers
+
+One worker wrote epochs and hours, so at the next target the newest epochs would have had no runs for 15 minutes of each hour. Each now has a worker, and a task retries while the other works on its hour.
+That can double the writer's memory and threads for the time of one epoch. Running epochs at the hour's cancellation points would keep the threads but not the memory, and was not built.
+
 ## Memory and disk
 
 An epoch of 75 million records, a fifth of them IPv6, needs 3.5 GB, because the IP versions are sorted one after the other. A replica with 32 GB allows 4 GiB. With less, each pass decodes all batches again, for about 0.1 µs.
@@ -88,7 +110,7 @@ At the next target, the epochs' runs take 166 GB until the hour's 100 GB are wri
 
 - No function has more than a tenth of the time. Entropy coding takes 0.3 µs, sorting and distributing 0.25, and the passes between rows and sequences 0.7, at about 25 cycles per row and column group. Those would need AVX-512's compress and expand.
 - The address rollups decode three column groups of both runs again, for about 0.1 µs. The writer has those columns.
-- One worker writes epochs and hours. At the next target an hour takes about 15 minutes, in which the newest epochs have no runs, and hunts scan their batches.
+- The verification has one thread. At 0.4 µs per flow, an hour of the next target would take 30 minutes.
 - **A late record in a compacted hour** still scans the hour, restores three epochs and writes two runs. Its keys could be looked up instead, but an overlay names rows by their position in a batch, and
   searches, rollups, totals and bills would each need to subtract the replaced flows.
 - **An export** shares a scan from its third epoch on, among as many epochs as fit in a sixteenth of the memory: 6 at Suvara's size, and only one at the design target. Sharing there needs a file.
