@@ -8,6 +8,7 @@ old epochs to disappear, and needs `--no-check`. With both
 """
 
 import argparse
+import gc
 import sys
 from collections import Counter
 from pathlib import Path
@@ -18,6 +19,7 @@ from history_check.recorder import record_history
 
 HISTORY_FILE_NAME = "history.jsonl.gz"
 PRINTED_VIOLATION_COUNT = 3
+WORKER_COUNT = 4
 
 
 def print_latencies(history: History) -> None:
@@ -35,7 +37,7 @@ def print_verdicts(history: History) -> int:
     """Returns the number of violations."""
     violation_count = 0
     print_latencies(history)
-    for name, verdict in check_history(history).items():
+    for name, verdict in check_history(history, WORKER_COUNT).items():
         print(
             f"{name:20}{verdict.comparison_count:8} comparisons, {len(verdict.violations)} failed"
         )
@@ -53,6 +55,7 @@ def main() -> int:
         "--program", type=Path, default=Path(__file__).parents[1] / "build/flowstitch"
     )
     arguments, testbed_options = parser.parse_known_args()
+    gc.disable()  # Scanning the millions of recorded rows would pause all clients for seconds.
     history_path = arguments.output / HISTORY_FILE_NAME
     violation_count = 0
     if arguments.scenario:

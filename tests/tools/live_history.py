@@ -155,6 +155,7 @@ def record_history(cluster, setup, restart_node, before_restarts=lambda: None, o
     clients = create_clients(cluster.directory / "deployment", setup)
     access = {"config_path": cluster.directory / "deployment/deployment.toml"}
     followers = Followers(PROGRAM, access, setup, has_export=True)
+    followers.add_hunt()
     cluster.network.cleanup.callback(followers.stop_processes)
     collectors_restarted = threading.Event()
 
@@ -184,6 +185,10 @@ def record_history(cluster, setup, restart_node, before_restarts=lambda: None, o
         assert sender.wait() == 0
         time.sleep(4 * EPOCH_SECONDS)  # The feed delays the history by OSPF's convergence time.
     clients.operations += followers.collect_output()
+    # OSPF's flows outside the run are in the totals too, so only their lower bound is checked.
+    clients.read_each_collector(
+        lambda index: clients.read_run_totals(index, setup.list_epochs()[-1])
+    )
     recovery_us = read_clock_us()
     clients.read_all_epochs(includes_paths=True)
     clients.read_whole_run()

@@ -416,6 +416,12 @@ def test_check_fails_on_faulty_retention(check_name, corrupt_history):
     assert check_name in list_failed_checks(history)
 
 
+def test_workers_give_the_same_verdicts():
+    history = build_history()
+    revoke_token(history)
+    assert checker.check_history(history, worker_count=2) == checker.check_history(history)
+
+
 def test_history_file_round_trip(tmp_path):
     model.write_history(tmp_path / "history.jsonl.gz", build_history())
     assert model.read_history(tmp_path / "history.jsonl.gz") == build_history()

@@ -1,6 +1,8 @@
 """Applies every check to a history."""
 
+import multiprocessing
 from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass
 
 from . import content_checks, fault_checks, measurement_checks, order_checks, retention_checks
@@ -62,13 +64,23 @@ class Verdict:
     violations: list[str]
 
 
-def check_history(history: History) -> dict[str, Verdict]:
-    verdicts = {}
+# Forked workers inherit these checks and their inputs, which are too large to send.
+_pending_checks: list[tuple[Callable[[History], order_checks.Results], History]] = []
+
+
+def run_pending_check(index: int) -> tuple[str, Verdict]:
+    check, history = _pending_checks[index]
+    results = list(check(history))
+    verdict = Verdict(len(results), [result for result in results if result])
+    return check.__name__.removeprefix("check_"), verdict
+
+
+def check_history(history: History, worker_count: int = 1) -> dict[str, Verdict]:
     retained = retention_checks.remove_expired_answers(history)
-    inputs = dict.fromkeys(CHECKS, retained)
-    inputs[retention_checks.check_deletion_order] = history
-    for check, checked_history in inputs.items():
-        results = list(check(checked_history))
-        name = check.__name__.removeprefix("check_")
-        verdicts[name] = Verdict(len(results), [result for result in results if result])
-    return verdicts
+    _pending_checks[:] = [(check, retained) for check in CHECKS]
+    _pending_checks.append((retention_checks.check_deletion_order, history))
+    indexes = range(len(_pending_checks))
+    if worker_count == 1:
+        return dict(map(run_pending_check, indexes))
+    with ProcessPoolExecutor(worker_count, multiprocessing.get_context("fork")) as pool:
+        return dict(pool.map(run_pending_check, indexes))
