@@ -5,6 +5,7 @@
 The testbed's oracle reads flows once, after the last fault. It cannot see an answer that was wrong
 for 100 ms, or two replicas that disagree, and it sends no writes. `tools/check_history.py` was
 written separately from the product, from its documented promises, and shares no code with the oracle.
+[fault-check.md](fault-check.md) has the checks and runs that were added for release 0.7.0.
 
 ## Method
 

@@ -1,0 +1,61 @@
+# The fault check before release 0.7.0
+
+The checker (a model) wrote none of the product's code. It extended the [history check](history-check.md), which covers the promises up to 0.6.0,
+with the requests that are new since. All runs shared one 32-core VM with other work, at load averages of 30 to 430.
+
+## New promises
+
+"History" names a check of `tools/check_history.py`. "Simulation" names a profile of `build/simulate`, run here with new seeds but written by the features' authors.
+
+| Area | Promise | How it was checked |
+|---|---|---|
+| Admitted time | It never goes back, and a wrong system clock records no epoch twice and deletes nothing. | Simulation `clock-steps`; the scripts of bugs 111, 220, 311 and 407 |
+| Expiry | An epoch expires only beyond two replicas' limits, oldest first, and stays expired after a wipe. | History `deletion_order`, `monotonic_rows` and `final_bills` in `compacted-expiry`; simulation `storage`; the scripts of 206, 209, 210 and 224 |
+| Standby | An entry is no record until a version grants it, and no grant gives a flow two owners. | History `single_owner`, `budgets`, `true_counters` and `claimed_coverage`, with surges and link events; every simulation profile |
+| Floods | Other flows keep their slots, and bounds without floods are not overstated. | Simulation `floods`. **No recorded history has a flood.** |
+| Partial fences | Only ranges with another owner move, and a returning router's other records are saved. | History `saved_batches`, `gaps` and `single_owner`, with a router that is cut off for 75 epochs; simulation `long-outage` and `site-outage` |
+| Streamed uploads | An acknowledged batch is in every later answer, and an epoch is complete only with its whole chain of manifests. | History `saved_batches`, `claimed_records`, `monotonic_reports` and `report_times`; simulation `router-stops` |
+| Runs and compaction | No row, revision, report or bill changes. A late record is added, and an empty replica copies the runs. | History `equal_revisions`, `final_rows`, `final_bills` and `run_queries`. `require_run` proves that an hour was compacted before the wipes. |
+| `top` | It needs no quorum, and names each router that is down or cut off. | History `live_gaps` |
+| | Its rates are lower bounds. | Simulation `live-view` only |
+| `watch` | A hunt sends each hit once, also for late records and across restarts. | History `hunted_rows`, with SIGTERM at random times. Crashes, receivers and thresholds were **not checked** here. |
+| Edge sample | A sample is saved like a record, and replicas give equal estimates for equal samples. | History `saved_samples` and `refusals` |
+| | The intervals hold the truth, and all time without samples is a stated gap. | History `sampled_bytes`, by ingress router. Egress fields were **not checked**. |
+| BGP tables | A confirmed or once used import applies to every later query, on all shards alike. | History `route_tables`: table *N* gives every address the origin *N*, and imports are backdated at random |
+| | Route fields lose no flow. | History `route_totals` |
+| | A failed change replaces no confirmed one. | By reading, then on real collectors: **bug 1460** |
+| Long-term totals | They include every final epoch, also after its expiry and a wipe. They never exceed the truth, and replicas agree. | History `long_term_totals`, by protocol. Hourly totals and their expiry are only in the simulation `totals`. |
+| One signed revision | Of concurrent publishers, each gets a number of its own, also from an outdated directory. All nodes reach the last one. | History `publications`; simulation `revisions`; the scripts of 601 to 613 |
+| Live ports | Ports change without a restart, and their bills stay exact. | The scripts of 101, 107, 402 and 407 to 409. Neighbors from an IGP were **not checked**. |
+| Upgrade | A 0.6.0 cluster upgrades node by node under load, with equal rows and bills. | The two upgrades below |
+
+`tests/tools/test_history_check.py` has 24 new corrupted histories, at least one for each of the eight new checks, and requires each to be rejected.
+
+## Recorded runs
+
+```sh
+scenarios=tools/history_check/scenarios
+tools/check_history.py --scenario $scenarios/compaction.toml --output /tmp/history/compaction --dump --shards=2
+tools/check_history.py --scenario $scenarios/compacted-expiry.toml --output /tmp/history/expiry \
+  --shards=2 --no-check --collector-option=--retention-days=0.0016
+tools/check_live_history --output /tmp/history/upgrade --upgrade-from OLD_PROGRAM
+```
+
+RUNS
+
+## Simulation
+
+SIMULATION
+
+## The scripts of the known bugs of 0.5.0
+
+All 152 scripts ran once at `74d82f14`. 138 passed, and **none shows a bug that 0.6.0 lacked**.
+
+| Scripts | Result | Verdict |
+|---|---|---|
+| 11, 22, 414, 610 | Show their bug | 0.6.0 shows the same four. They are known issues. |
+| 103, and 107's `rename_loses_port_counters.py` | Error | They read the marker `revision.toml` where it no longer is. Copies that read the one in `authority/`, and copy the file `revision` to a new host, pass. So do 601, 606, 612 and 613 with that change. |
+| 111, 407 | Error | They wait for a router to exit after a clock step, which holdover has replaced. Copies that restart the router themselves pass. |
+| 214 | Error | It waits for an address index, which runs have replaced. A copy that waits for a run passes. |
+| 701's `broken_access_list.py`, 707 with `--controller`, 713 | Error | They start a controller without collectors, which now waits for their time. ADAPTED |
+| 308's `small_replica_serves_stale_bill.py` and `close_on_replica_without_old_epochs.py` | Error | They need a replica that deletes epochs by its own limit, which no longer happens. The second then ends as [its control did](bugs/308-lagging-replica-bills.md) in 0.6.0. The third script of 308 passes. |
