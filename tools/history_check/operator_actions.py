@@ -13,7 +13,7 @@ from pathlib import Path
 from .clients import read_clock_us
 from .commands import CommandRunner
 from .history import REPLICAS_PER_SHARD, REVOCATION_DELAY_US, Fault, Operation, Row
-from .publishers import publish_concurrently
+from .publishers import PUBLISHED_PATTERN, publish_concurrently
 
 TOKEN_NAME = "analyst"
 STEP_FILE_NAME = "clock-step-us"
@@ -160,6 +160,10 @@ class Operator:
             for key in ("address", "api_address"):
                 text = text.replace(collector[key], self._reserve_address())
         self._config_path.write_text(text)
+        # Its exit status is 1 while nodes still apply the revision.
+        log = self._runner.run_command("publish", "publish", "--timeout=0").body
+        if not PUBLISHED_PATTERN.search(log):
+            raise RuntimeError(f"the shard was not published: {log}")
         for index, _ in collectors:
             name = f"collector-{index}"
             command = [str(self._program), "collector", f"--index={index}", self._config_option]

@@ -5,7 +5,7 @@ A scenario may name several routers or collectors with `*`, and has further kind
     clock_step    node, duration, offset_seconds   Steps its system clock, and restarts it.
     revoke        node, duration                   Revokes its key, and restarts it afterwards.
     revoke_token                                   Revokes the token of the read-only client.
-    add_shard     delay_seconds                    Starts a shard. Other nodes need `kill` events.
+    add_shard     delay_seconds                    Publishes a further shard, and starts it.
     flip_bits     node, count                      Flips random bits of its stored files.
     repair        node                             Reads all its rows, which finds the flipped bits.
     tear_indexes  node                             Truncates index files, as a crash can.
