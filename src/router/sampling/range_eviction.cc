@@ -31,6 +31,17 @@ RangesByHops unite_lost_ranges(std::span<const ReceivedVersion> versions) {
   return ranges;
 }
 
+// A version for the next epoch starts one guard interval early, but takes no range from the open
+// one: its new owners lack all earlier flows.
+std::span<const ReceivedVersion> omit_next_epoch_versions(std::span<const ReceivedVersion> versions,
+                                                          int64_t epoch_end_us) {
+  while (!versions.empty() && (versions.back().version->cutover_us == epoch_end_us ||
+                               versions.back().version->grant_from_us >= epoch_end_us)) {
+    versions = versions.first(versions.size() - 1);
+  }
+  return versions;
+}
+
 class RangeEvictionSearch {
  public:
   RangeEvictionSearch(int64_t now_us, std::span<const ReceivedVersion> versions,
@@ -147,9 +158,7 @@ size_t RangeEvictionPolicy::choose_record_count(int64_t now_us) const {
 std::optional<RangeEviction> RangeEvictionPolicy::choose_lost_ranges(
     int64_t now_us, std::span<const ReceivedVersion> versions, const RecordLister& list_records) {
   const Epoch epoch = timing_.get_epoch(now_us - 1);  // The packets so far precede `now_us`.
-  // A version for the next epoch takes no range from the open one.
-  while (!versions.empty() && versions.back().version->grant_from_us >= timing_.get_end_us(epoch))
-    versions = versions.first(versions.size() - 1);
+  versions = omit_next_epoch_versions(versions, timing_.get_end_us(epoch));
   if (versions.size() < 2) return std::nullopt;
   const RouterVersion& newest = *versions.back().version;
   if (newest.grant_from_us == 0 || newest.grant_from_us > timing_.get_start_us(epoch) ||
@@ -175,6 +184,7 @@ std::optional<RangeEviction> RangeEvictionPolicy::choose_eviction(
   was_full_ = true;
   last_attempt_us_ = now_us;
   last_record_count_ = 0;
+  versions = omit_next_epoch_versions(versions, timing_.get_end_us(timing_.get_epoch(now_us - 1)));
   if (versions.size() < 2) return std::nullopt;
 
   const RangeEvictionSearch search(now_us, versions, record_count, list_records);

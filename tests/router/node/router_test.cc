@@ -118,6 +118,17 @@ TEST_F(RouterTest, AFullFormerOwnerEvictsTheMovedFlowsThatWentOnAfterTheVersionA
   EXPECT_NEAR(get_manifest(0).refused_flow_count(), 115 - get_records(0).size(), 1);
 }
 
+TEST_F(RouterTest, AFullTableEvictsNoRangeThatItLosesOnlyInTheNextEpoch) {
+  add_packets({500, 3985}, 90);
+  for (uint32_t flow = 90; flow < 115; ++flow)
+    source_.traffic.add_packet(3990 * kMillisecondUs, flow);
+  send_versions(0, {{1, get_all_hashes()}});
+  send_versions(2000, {{1, get_all_hashes()}, {2, kLowerHalf, 4000}});
+  run_tick(4000);
+  EXPECT_EQ(get_evicted_ranges(0), HashRanges());
+  EXPECT_LT(get_manifest(0).retained_share(), 1);
+}
+
 TEST_F(RouterTest, AFormerOwnerThatHadRoomLatelyShedsAndKeepsItsClaim) {
   add_packets({500, 4500, 5500}, 90);
   add_packets({6000}, 115);
