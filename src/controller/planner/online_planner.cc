@@ -101,6 +101,11 @@ class OnlinePlanner::PlanSelection {
   bool saves_share(const PlanAssessment& other, double share) const {
     return get_cost() < other.cost - share * other.get_flow_cost();
   }
+  // True if it misses fewer flows than `other`, but lowers the worst path by more than that is
+  // worth. The level solver ignores that path, so a slice search may then do better than both.
+  bool loses_by_worst_path(const PlanAssessment& other) const {
+    return assessment_.get_flow_cost() < other.get_flow_cost() && assessment_.cost >= other.cost;
+  }
   const RangesByContext& get_ranges() const { return ranges_; }
 
  private:
@@ -222,7 +227,7 @@ PlanImprovement OnlinePlanner::improve_plan(const ControlInput& input,
   // The next solve can still refine it.
   const double sufficient_saving = input.is_overload_recent ? kUrgentSaving : kDecisiveSaving;
   const bool are_levels_sufficient =
-      selection.has_lossless_plan() ||
+      (selection.has_lossless_plan() && !selection.loses_by_worst_path(improvement.current)) ||
       (input.target == nullptr && selection.saves_share(improvement.current, sufficient_saving));
   if (selection.is_preempted()) return improvement;
   const auto search_from = [&](const RangesByContext& start) {

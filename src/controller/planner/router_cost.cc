@@ -67,7 +67,9 @@ CostModel make_steady_cost_model(const PlanningProblem& problem) {
 CostModel make_forecast_cost_model(const PlanningProblem& problem, const Forecast& forecast) {
   CostModel model{.contexts = std::vector<ContextForecast>(problem.graph.get_context_count()),
                   .extra_record_cost = forecast.extra_record_cost};
-  if (!forecast.holdings.empty()) model.holdings.resize(model.contexts.size());
+  // A context without a load has had no flow, so it lacks none in any slice.
+  if (!forecast.holdings.empty())
+    model.holdings.resize(model.contexts.size(), {.held_mask = ~SliceMask()});
   visit_indexes(problem.graph.get_threads(), forecast.contexts.size(), [&](size_t index) {
     const ContextId id = problem.load_ids[index];
     if (id == kNoContext) return;
