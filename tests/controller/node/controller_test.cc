@@ -263,6 +263,25 @@ TEST_F(ControllerTest, NextLeaderSkipsTheOneNumberThatAStalledLeaderMaySend) {
   }
 }
 
+TEST_F(ControllerTest, RoutersWithALaterNumberDoNotProveThatAnOwnVersionIsSaved) {
+  const NodeId leader = cluster_->get_leader();
+  cluster_->set_etcd_write_delay(3600 * kSecondUs);
+  cluster_->set_shard_quorum(0, false);
+  cluster_->set_topology(make_config().topology);
+  cluster_->run_epochs(0.2);
+  for (NodeId router{Role::kRouter, kCoreCount}; router.index < kRouterCount; ++router.index) {
+    cluster_->set_partitioned(router, true);
+    pb::RouterReport report = cluster_->get_router(router.index).make_report(false);
+    report.set_newest_version(3);  // As from the next leader.
+    cluster_->deliver_message(router, leader, make_message(Channel::kControl, report));
+  }
+  cluster_->run_epochs(0.2);
+  EXPECT_EQ(cluster_->get_router(kCore).get_newest_version(), 1);
+  cluster_->set_shard_quorum(0, true);
+  cluster_->run_epochs(0.2);
+  EXPECT_EQ(cluster_->get_router(kCore).get_newest_version(), 2);
+}
+
 TEST_F(ControllerTest, NewLeaderSupersedesUnknownVersionsBeforeAKeyRotation) {
   cluster_->set_partitioned(cluster_->get_leader(), true);
   cluster_->run_epochs(0.2);
@@ -946,6 +965,30 @@ TEST_F(TwoShardControllerTest, FenceThatIsPlannedAsAShardFailsBlocksNoRepair) {
   cluster_->set_shard_quorum(1, true);
   cluster_->run_epochs(5);
   EXPECT_TRUE(run_epoch_and_check_core_share());
+}
+
+// The next leader must know both.
+TEST_F(TwoShardControllerTest, FenceAndItsWithdrawalWaitForTheirCommits) {
+  const auto start_outage = [&] {
+    cluster_->set_etcd_write_delay(2 * kSecondUs);
+    cluster_->set_partitioned(kCoreNode, true);
+  };
+  const auto expect_send_after_commit = [](const pb::VersionInfo& info) {
+    EXPECT_GT(info.timeline().committed_us(), 0);
+    EXPECT_GT(info.timeline().sent_us(), info.timeline().committed_us());
+  };
+  start_outage();
+  cluster_->run_epochs(6);
+  const pb::VersionInfo fence = find_version("fence").value();
+  expect_send_after_commit(fence);
+  SetUp();
+  start_outage();
+  while (cluster_->get_time_us() < fence.commit_us() - kSecondUs) cluster_->run_step();
+  cluster_->set_shard_quorum(1, false);
+  cluster_->run_epochs(1);
+  const pb::VersionInfo withdrawal = cluster_->list_versions().back();
+  EXPECT_EQ(withdrawal.withdrawn_version(), fence.version());
+  expect_send_after_commit(withdrawal);
 }
 
 TEST_F(TwoShardControllerTest, ReturnThatIsPlannedAsAShardFailsBlocksNoRepair) {

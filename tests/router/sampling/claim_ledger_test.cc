@@ -64,5 +64,41 @@ TEST(ClaimLedgerTest, EachHashBelongsToTheNewestVersionThatHasIt) {
   }
 }
 
+TEST(ClaimLedgerTest, LargeFlowRangesYieldToClaimsAndEndWithTheirVersion) {
+  const RangesByHops lower_half = {{0, {{0, kHashSpaceSize / 2}}}};
+  const RangesByHops all_hashes = {{0, get_all_hashes()}};
+  ClaimLedger ledger;
+  const auto list_large_flow_ranges = [&] {
+    RangesByHops ranges;
+    for (const EffectiveClaim& claim : ledger.list_effective_claims()) {
+      if (claim.state == ClaimState::kLargeFlows) add_context_ranges(claim.ranges, ranges);
+    }
+    return ranges;
+  };
+  RouterAssignment assignment{
+      {std::make_shared<RouterVersion>(RouterVersion{.number = 1, .ranges = lower_half}),
+       std::make_shared<RouterVersion>(
+           RouterVersion{.number = 2, .large_flow_ranges = all_hashes})}};
+  ledger.apply_assignment(assignment, kSecondUs);
+  EXPECT_EQ(list_large_flow_ranges(), subtract_context_ranges(all_hashes, lower_half));
+  assignment.versions = {std::make_shared<RouterVersion>(RouterVersion{.number = 3})};
+  ledger.apply_assignment(assignment, 2 * kSecondUs);
+  EXPECT_EQ(list_large_flow_ranges(), RangesByHops());
+}
+
+TEST(ClaimLedgerTest, AnEvictionInACheckpointLeavesTheInheritedClaims) {
+  const RangesByHops all_hashes = {{0, get_all_hashes()}};
+  const Claim inherited{0, get_all_hashes().front(), 0, kSecondUs, 1};
+  ClaimLedger ledger;
+  ledger.inherit_claims({inherited});
+  ledger.apply_assignment({{std::make_shared<RouterVersion>(RouterVersion{1, 0, all_hashes})}},
+                          2 * kSecondUs);
+  pb::Manifest manifest;
+  ledger.write_claims(0, 4 * kSecondUs, manifest);
+  withdraw_evicted_ranges(all_hashes, manifest);
+  const Claim withdrawn{0, inherited.range, 2 * kSecondUs, 4 * kSecondUs, 1, 0};
+  EXPECT_EQ(decode_claim_table(manifest.claims()), (std::vector{inherited, withdrawn}));
+}
+
 }  // namespace
 }  // namespace flowstitch::router
