@@ -69,12 +69,14 @@ void GrantChecker::check_record(const FlowRecord& record,
   }
 
   // The margin is for the clocks of the router and the leader.
+  const auto precedes_version = [&](int64_t time_us) {
+    return time_us + 2 * manifest.clock_error_us() + kSecondUs < info.commit_us() &&
+           !checker_.has_clock_stepped();
+  };
+  if (is_in_large_flow_range && precedes_version(record.sum_parts().first_us))
+    return add_violation("but it began before its large flow range");
   const int64_t last_us = record.sum_parts().last_us;
-  if (last_us + 2 * manifest.clock_error_us() + kSecondUs >= info.commit_us() ||
-      checker_.has_clock_stepped())
-    return;
-  if (is_in_large_flow_range)
-    return add_violation("but it ended before its large flow range began");
+  if (!precedes_version(last_us)) return;
   checker_.increment_counter("granted_record");
   if (info.grant_from_us() == 0 || last_us < info.grant_from_us())
     add_violation("but it ended before the grant begins");
