@@ -48,12 +48,24 @@ def test_no_process_outlives_the_testbed(signal_number, tmp_path):
 
 def test_workers_share_one_deployment(tmp_path):
     scenario_path = generate_scenario(tmp_path, "--epochs=1")
-    with start_cluster(scenario_path, tmp_path / "template") as template:
-        config_path = template.config_path
+    scenario = tomllib.loads(scenario_path.read_text())
+    # No other test uses this address, and the kernel assigns none of init's ports to a client.
+    server_host = "127.0.3.1"
+    hosts = ",".join([server_host] * 3)
+    run_flowstitch(
+        "init",
+        f"--topology={tmp_path / 'links.csv'}",
+        f"--output={tmp_path / 'deployment'}",
+        f"--budget={scenario['record_budget']}",
+        f"--epoch-seconds={scenario['epoch_seconds']}",
+        f"--collectors={hosts}",
+        f"--controllers={hosts}",
+    )
+    config_path = tmp_path / "deployment/deployment.toml"
     options = ["--config", config_path, "--worker-count=2", "--start-time", time.time() + 15]
     with ExitStack() as stack:
         processes = {}
-        for index, host in enumerate(["127.0.0.1", "none"]):
+        for index, host in enumerate([server_host, "none"]):
             directory = tmp_path / f"worker{index}"
             arguments = [*options, "--worker-index", index, "--host", host]
             arguments += ["--check-sample", 1 + 3 * index]
