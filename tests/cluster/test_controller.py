@@ -16,6 +16,12 @@ def list_versions(cluster):
     return cluster.get_json("/v1/versions", **{"from": "1h"})["versions"]
 
 
+def find_sent_timeline(cluster, cause):
+    """The timeline of the first version with `cause`, once it is both committed and sent."""
+    timeline = next(row for row in list_versions(cluster) if row["cause"] == cause)["timeline"]
+    return timeline["committed_seconds"] and timeline["sent_seconds"] and timeline
+
+
 def wait_for_traffic(cluster):
     wait_until(lambda: time.time() * 1e6 > cluster.description["start_us"])
 
@@ -27,12 +33,10 @@ def test_drain_key_rotation_and_failover_miss_no_flow(tmp_path):
         first_status = get_controller_status(cluster)
         router = first_status["routers"][0]["router"]
         assert cluster.run_client("drain", router) == f"{router} is drained\n"
-        wait_until(lambda: list_versions(cluster)[-1]["timeline"]["sent_seconds"])
-        timeline = next(row for row in list_versions(cluster) if row["cause"] == "drain")[
-            "timeline"
-        ]
-        phases = [timeline[f"{phase}_seconds"] for phase in ["solved", "committed", "sent"]]
-        assert 0 < phases[0] <= phases[1] <= phases[2]
+        timeline = wait_until(lambda: find_sent_timeline(cluster, "drain"))
+        # A version may be sent during its commit.
+        later_seconds = min(timeline["committed_seconds"], timeline["sent_seconds"])
+        assert 0 < timeline["solved_seconds"] <= later_seconds
         delivered = wait_until(lambda: get_controller_status(cluster)["last_timeline"])["delivered"]
         assert 0 < delivered["p50_seconds"] <= delivered["p90_seconds"] <= delivered["max_seconds"]
         assert delivered["slowest_router"] in [row["router"] for row in first_status["routers"]]
