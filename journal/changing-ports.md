@@ -64,3 +64,9 @@ brings the link up with a high metric first, as operators do.
 
 A later check confirmed the loop ([bug 1485](bugs/1485-transient-loop-is-an-overflow.md)) and the late version ([bug 1484](bugs/1484-new-link-at-an-epochs-end.md)). The high metric had also hidden a much more
 frequent gap, in the epoch before the link ([bug 1483](bugs/1483-gap-before-a-new-link.md)).
+
+## The idle checks
+
+With 1,000 ports, `perf` puts 40% of the idle time in the two listings of the interfaces per second, 16 points of that in the kernel's IPv6 statistics, and 19% in reading the per-CPU frame counts. The same
+code took 6.5% to 22% of a core as the machine's load changed. `RTEXT_FILTER_SKIP_STATS` in the monitor's listing could save about a tenth, which that noise hides, so it was not kept. Sharing one listing, and
+`BPF_MAP_LOOKUP_BATCH`, were not tried.
