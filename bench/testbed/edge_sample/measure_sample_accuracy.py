@@ -97,8 +97,13 @@ def query_groups(directory: Path, keys: tuple[str, ...]) -> list[Row]:
     return list(result["rows"])
 
 
-def measure_seed(directory: Path, seed: int, tallies: dict[str, Tally]) -> None:
-    sizes = ["--routers=6", "--flows=5000", "--packets-per-flow=30", "--epoch-seconds=1"]
+def measure_seed(directory: Path, seed: int, router_count: int, tallies: dict[str, Tally]) -> None:
+    sizes = [
+        f"--routers={router_count}",
+        "--flows=5000",
+        "--packets-per-flow=30",
+        "--epoch-seconds=1",
+    ]
     generate = [PROGRAM, "generate", *sizes, f"--epochs={EPOCH_COUNT}", f"--seed={seed}"]
     subprocess.run([*generate, f"--output={directory}"], check=True, stdout=subprocess.DEVNULL)
     # The truth has no clock error, which would move 2% of so short an epoch's packets to another.
@@ -125,10 +130,12 @@ def measure_seed(directory: Path, seed: int, tallies: dict[str, Tally]) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seeds", type=int, nargs="+", default=[1, 2, 3, 4, 5])
+    parser.add_argument("--routers", type=int, default=6)
+    arguments = parser.parse_args()
     tallies = {name: Tally() for name in GROUPINGS}
-    for seed in parser.parse_args().seeds:
+    for seed in arguments.seeds:
         with tempfile.TemporaryDirectory() as directory:
-            measure_seed(Path(directory), seed, tallies)
+            measure_seed(Path(directory), seed, arguments.routers, tallies)
         print(f"Up to seed {seed}:")
         for name, tally in tallies.items():
             print(f"  {name}: {tally.format_figures()}", flush=True)

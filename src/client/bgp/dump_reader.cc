@@ -1,5 +1,7 @@
 #include "client/bgp/dump_reader.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <algorithm>
 #include <deque>
 #include <mutex>
@@ -94,9 +96,19 @@ ChunkResult read_chunk_routes(const std::string& path, const MrtChunk& chunk,
   }
 }
 
+// Of all files. It has hashes, whose collisions can only delay the refusal until the import.
+using PrefixHashes = absl::flat_hash_set<uint64_t>;
+
+void add_prefixes(const ChunkResult& result, PrefixHashes& prefixes) {
+  for (const Candidate& candidate : result.candidates) {
+    const RoutePrefix prefix = candidate.prefix;
+    prefixes.insert(absl::HashOf(+prefix.ip_version, +prefix.high, +prefix.low, +prefix.length));
+  }
+}
+
 // Runs bgpdump on several chunks at once. Returns the dump's time.
 int64_t read_dump(const std::string& path, const DumpOptions& options,
-                  std::deque<ChunkResult>& results) {
+                  std::deque<ChunkResult>& results, PrefixHashes& prefixes) {
   MrtFile file(path);
   std::mutex mutex;
   std::optional<DumpError> first_error;
@@ -104,13 +116,14 @@ int64_t read_dump(const std::string& path, const DumpOptions& options,
   run_tasks(options.thread_count, {options.thread_count}, [&](size_t, size_t) {
     std::unique_lock lock(mutex);
     try {
-      while (!first_error) {
+      while (!first_error && prefixes.size() <= options.max_prefix_count) {
         const MrtChunk chunk = file.read_chunk();
         if (chunk.records.empty()) return;
         ChunkResult& result = results.emplace_back();
         lock.unlock();
         result = read_chunk_routes(path, chunk, options);
         lock.lock();
+        add_prefixes(result, prefixes);
       }
     } catch (const DumpError& error) {
       if (!lock.owns_lock()) lock.lock();
@@ -118,6 +131,9 @@ int64_t read_dump(const std::string& path, const DumpOptions& options,
     }
   });
   if (first_error) throw DumpError(*first_error);
+  if (prefixes.size() > options.max_prefix_count)
+    throw InputError("the dump has more than {} prefixes, which is the limit",
+                     options.max_prefix_count);
   if (results.size() == former_count) throw InputError("{} has no unicast route", path);
   return file.get_time_us();
 }
@@ -126,10 +142,11 @@ int64_t read_dump(const std::string& path, const DumpOptions& options,
 
 DumpedTable read_dumps(const std::vector<std::string>& paths, const DumpOptions& options) {
   std::deque<ChunkResult> results;
+  PrefixHashes prefixes;
   DumpedTable dumped{.time_us = INT64_MAX};
   int64_t last_time_us = 0;
   for (const std::string& path : paths) {
-    const int64_t time_us = read_dump(path, options, results);
+    const int64_t time_us = read_dump(path, options, results, prefixes);
     dumped.time_us = std::min(dumped.time_us, time_us);
     last_time_us = std::max(last_time_us, time_us);
     if (last_time_us - dumped.time_us > kMaxFileTimeDifferenceUs) {
@@ -155,11 +172,9 @@ DumpedTable read_dumps(const std::vector<std::string>& paths, const DumpOptions&
     table.paths.push_back(std::move(candidate->path));
     table.community_sets.push_back(std::move(candidate->communities));
   }
+  if (table.routes.empty() && dumped.overlong_route_count > 0)
+    throw InputError("every route's AS path or communities are too long for bgpdump");
   if (table.routes.empty()) throw InputError("the dump has no route from an address of --peer");
-  if (table.routes.size() > kMaxRouteCount) {
-    throw InputError("the dump has {} prefixes, and the limit is {}", table.routes.size(),
-                     kMaxRouteCount);
-  }
   return dumped;
 }
 

@@ -12,6 +12,7 @@ struct DumpOptions {
   std::vector<NumericAddress> peers;  // If not empty, the routes of other peers are ignored.
   uint32_t local_as = 0;
   size_t thread_count = 1;
+  size_t max_prefix_count = kMaxRouteCount;
 };
 
 struct DumpedTable {

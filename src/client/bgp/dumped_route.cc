@@ -78,13 +78,14 @@ DumpedRoute::Rank DumpedRoute::compute_rank(bool has_local_preference) const {
 }
 
 // A set of several members names no single AS. The AS before it has announced the aggregate.
+// The least and the greatest number are reserved, and stand for unrouted and unknown in results.
 AsPath DumpedRoute::make_path(uint32_t local_as) const {
   AsPath result{std::string(path)};
   visit_path_elements(path, [&](std::string_view element) {
     const bool is_set = element.starts_with('{');
     const std::optional<uint32_t> number =
         try_parse_decimal(is_set ? element.substr(1, element.size() - 2) : element);
-    if (!number) return;
+    if (!number || *number == 0 || *number == UINT32_MAX) return;
     if (result.neighbor_as == 0 || result.neighbor_as == local_as) result.neighbor_as = *number;
     result.origin_as = *number;
   });

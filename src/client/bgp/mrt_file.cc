@@ -116,7 +116,7 @@ struct MrtHeader {
   uint32_t content_size = 0;
 };
 
-MrtHeader take_header(FieldCursor& cursor) {
+MrtHeader take_header(FieldCursor& cursor, bool is_first) {
   const MrtHeader header{cursor.take_number(4, "the header"), cursor.take_number(2, "the header"),
                          cursor.take_number(2, "the header"), cursor.take_number(4, "the header")};
   if (header.type == kUpdateType || header.type == kTimedUpdateType) {
@@ -125,8 +125,9 @@ MrtHeader take_header(FieldCursor& cursor) {
   const uint32_t last_subtype = header.type == kTableDumpType ? 2 : kLastSubtype;
   if ((header.type != kTableDumpType && header.type != kTableDumpV2Type) || header.subtype == 0 ||
       header.subtype > last_subtype || header.content_size > kMaxMrtRecordBytes) {
-    throw InputError("type {}, subtype {} and length {} are not those of an MRT table dump",
-                     header.type, header.subtype, header.content_size);
+    throw InputError("type {}, subtype {} and length {} are not those of an MRT table dump{}",
+                     header.type, header.subtype, header.content_size,
+                     is_first ? "; only gzip and bzip2 are decompressed" : "");
   }
   return header;
 }
@@ -185,7 +186,7 @@ std::optional<MrtRecord> MrtFile::read_record() {
     append_bytes(kMrtHeaderBytes);
     if (has_ended_) return std::nullopt;
     FieldCursor cursor{record.bytes};
-    const MrtHeader header = take_header(cursor);
+    const MrtHeader header = take_header(cursor, offset_ == 0);
     add_time(header.time);
     append_bytes(header.content_size);
     cursor.bytes = std::string_view(record.bytes).substr(kMrtHeaderBytes);

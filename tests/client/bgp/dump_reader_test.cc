@@ -105,6 +105,29 @@ TEST_F(DumpReaderTest, SetsConfederationsAndLocalRoutesGiveTheDocumentedNumbers)
   EXPECT_EQ(read_path(encode_segment(kSequence, {5}), 5), (AsPath{"5", 5, 5}));
   EXPECT_EQ(read_path(""), (AsPath{"", 11, 11}));
   EXPECT_EQ(read_path(encode_segment(kSet, {8, 9}), 4), (AsPath{"{8,9}", 4, 4}));
+  EXPECT_EQ(read_path(encode_segment(kSequence, {5, 6, 0})), (AsPath{"5 6 0", 6, 5}));
+  EXPECT_EQ(read_path(encode_segment(kSequence, {UINT32_MAX, 5, UINT32_MAX})),
+            (AsPath{"4294967295 5 4294967295", 5, 5}));
+}
+
+TEST_F(DumpReaderTest, TooManyPrefixesAreRefusedBeforeTheRestIsRead) {
+  std::string dump = encode_peer_table();
+  for (uint32_t number = 0; number < 60'000; ++number) dump += encode_rib(number % 100, {entry_});
+  EXPECT_EQ(read_files({dump}, {.max_prefix_count = 100}).table.routes.size(), 100);
+  EXPECT_EQ(read_error({dump + "truncated"}, {.max_prefix_count = 99}),
+            "the dump has more than 99 prefixes, which is the limit");
+}
+
+TEST_F(DumpReaderTest, ErrorsNameAnUnknownCompressionAndOverlongRoutes) {
+  const std::string xz_start(
+      "\xFD"
+      "7zXZ\0\0\4\xE6\xD6\xB4\x46",
+      12);
+  EXPECT_TRUE(read_error({xz_start}).ends_with("only gzip and bzip2 are decompressed"));
+  const std::string segment = encode_segment(kSequence, std::vector<uint32_t>(255, 4'200'000'000));
+  EXPECT_EQ(read_error({encode_peer_table() +
+                        encode_rib(0, {encode_entry(0, segment + segment + segment)})}),
+            "every route's AS path or communities are too long for bgpdump");
 }
 
 TEST_F(DumpReaderTest, PeerOptionIgnoresBetterRoutesOfOtherPeers) {
