@@ -54,3 +54,33 @@ They are Fay and Feuer's gamma intervals, from the sum, the Horvitz-Thompson var
 
 At a load of 60, the packet path handled 16.7 to 17.0 million packets per CPU second against 17.5 to 17.6 without the sample, and 7.4 to 7.5 against 10.1 to 10.5 if all packets enter.
 An external packet takes about 150 instructions, most of them to read its identity and hash it three times. Having the vector parser extract the identity is the next step. The two reservoirs take 1.0 MB.
+
+## The independent test
+
+| Bug | Finding | Fix |
+|---|---|---|
+| 1500 | A join matched rows by flow and level. A flow that fills the sample has 1,400 rows in the 1,024 levels of one octave, so most matched another packet. With half of such a flow discarded or rerouted, one egress got 41% too much. | A byte of the length became a fingerprint. |
+| 1501 | Identical packets that left in two samples were found from the lower threshold on, but weighted by the first sample that had them: 90% too much. | The lowest threshold gives the weight. |
+| 1502 | The misses of the joined intervals were mostly above them, some by a factor of 2. The testbed's UDP packets over IPv6 are identical. Their last 63 copies are one rare row, and the interval knew only the rows that it had. | A row of a repeated packet widens the upper limit by that row's weight. |
+
+Byte intervals of joins then covered 99.6% of 4,057 groups, against 98.3%. 103 of 107 groups with 1% of their ingress router's bytes are within 10%, as before. A join has the busier router's threshold, so that share is not the promised one.
+
+### Cost
+
+An identity cannot be skipped: a draw that depends only on the flow would sample whole flows. Each figure is the sample's CPU time in a profile, relative to the live view's sketches, which did not change.
+
+| Change | Cost |
+|---|--:|
+| Start | 1.07 |
+| A scalar loop per IP version, and lists of indexes | 1.01 |
+| Bit masks instead of the lists. The guess was that their stores delay the next loads. | 0.93 |
+| The vector parser writes the identity, and the watch filter has two bits per hash | 0.70 |
+| GCC vectorizes the loops over 64 packets. It refuses `1 << index`, conditional loads and copies of structures. | 0.39 |
+| One vector comparison for both hops, and UDP checksums from the parser | 0.34 |
+
+At a load of 100, and with all packets entering, the packet path handles 10.3 to 10.5 million packets per CPU second. It had 8.7 to 8.9, and 11.8 to 11.9 without a sample and with the former parser. That is with AVX-512.
+
+### Memory
+
+The router's peak rose from 34.6 MiB in release 0.6.0 to 41.6 MiB. A log of its large allocations shows that the live view's sketches take 2.5 MiB, the reservoirs 1.0 MiB and the flood table's reserve 0.6 MiB. Program files take 0.8 MiB more.
+The other 2 MiB were not traced; the process has two more threads.

@@ -49,3 +49,8 @@ A grouping by origin costs about 50 to 60 CPU ns per flow more than one by port.
 Without an address dictionary, a grouping read each key twice, once to find equal neighbors and once to write it. `FieldReader` now keeps the last block's values.
 
 The calling collector loads its tables before it calls the shards, so a cold query waits for two loads.
+
+## The independent test
+
+Forty odd dumps showed three faults (1503). A path that ended in AS 0 got the peer as origin and neighbor, and AS 4294967295 read as null. The limit of 4 million prefixes applied only after the whole dump was in memory.
+Two dumps of one hour in one file still form one table, because a file may have one peer table per address family.

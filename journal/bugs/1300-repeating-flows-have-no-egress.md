@@ -8,3 +8,5 @@ and their bytes appear under a null egress. Totals and queries with one end are 
 
 A limit above 63 would make the estimate unbiased, but one row would then stand for percents of a router's traffic, and usually be missing. A counter per flow would give both ends
 the same further draws, but needs a table as large as the flow table, which a flood overflows.
+
+The keyed row could stand for all copies only where the egress has no random draw of the flow. That is unbiased, but the example would have about 7 rows, and a discarded flood would usually have none.

@@ -16,17 +16,11 @@ uint64_t read_identifier(ByteView bytes) {
   return identifier;
 }
 
-// With checksum offload, the field holds the sum of the pseudo-header until a network card
-// completes it. The result is then 0.
 uint16_t read_final_udp_checksum(ByteView ip_header, ByteView udp_header) {
   if (udp_header.size() < kUdpChecksumOffset + 2) return 0;
-  const ByteView addresses = get_ip_addresses(ip_header);
   const size_t udp_length = get_ip_size(ip_header) - (ip_header.size() - udp_header.size());
-  uint64_t sum = IPPROTO_UDP + udp_length;
-  for (size_t offset = 0; offset < addresses.size(); offset += 2)
-    sum += read_big_endian_16(addresses, offset);
-  const uint16_t checksum = read_big_endian_16(udp_header, kUdpChecksumOffset);
-  return checksum % UINT16_MAX == sum % UINT16_MAX ? 0 : checksum;
+  return get_final_udp_checksum(get_ip_addresses(ip_header), udp_length,
+                                read_big_endian_16(udp_header, kUdpChecksumOffset));
 }
 
 }  // namespace

@@ -48,8 +48,8 @@ struct alignas(64) ParsedPacket {
 
 // The fields of a plain TCP or UDP packet that differ within its flow. All are 0 for other packets.
 struct alignas(16) PacketDetails {
-  uint32_t sequence =
-      0;  // Both numbers are meaningful only for TCP, and 0 unless both are captured.
+  // Both are 0 unless both are captured. For UDP, the first has the length and the checksum.
+  uint32_t sequence = 0;
   uint32_t acknowledgment = 0;
   uint32_t ip_length = 0;
   uint8_t tcp_flags = 0;

@@ -1,8 +1,33 @@
 #include "router/edge/edge_sampler.h"
 
-#include <ranges>
+#include <utility>
 
 namespace flowstitch::router {
+namespace {
+
+// Returns the packets from and to outside. One vector comparison tests both hops of a packet, and
+// each hop's lane collects the results of 16 packets.
+std::pair<PacketMask, PacketMask> find_external_packets(std::span<const ParsedPacket> packets) {
+  using HopVector [[gnu::vector_size(16)]] = uint16_t;
+  using HopWords [[gnu::vector_size(16)]] = uint32_t;
+  constexpr size_t kLaneBitCount = 16;
+  PacketMask entering = 0;
+  PacketMask leaving = 0;
+  for (size_t begin = 0; begin < packets.size(); begin += kLaneBitCount) {
+    HopVector bits{};
+#pragma GCC unroll 4
+    for (size_t index = std::min(begin + kLaneBitCount, packets.size()); index-- > begin;) {
+      const auto hops = std::bit_cast<HopVector>(HopWords{packets[index].hops});
+      bits += bits - std::bit_cast<HopVector>(hops == kNoRouter);
+    }
+    const Context context = unpack_hops(0, std::bit_cast<HopWords>(bits)[0]);
+    entering |= PacketMask{context.previous} << begin;
+    leaving |= PacketMask{context.next} << begin;
+  }
+  return {entering, leaving};
+}
+
+}  // namespace
 
 EdgeSampler::EdgeSampler(const Timing& timing, uint64_t seed)
     : timing_(timing),
@@ -23,13 +48,7 @@ void EdgeSampler::add_packets(const PacketSlice& packets) {
 }
 
 void EdgeSampler::add_group(const PacketSlice& packets) {
-  PacketMask entering = 0;
-  PacketMask leaving = 0;
-  for (const ParsedPacket& packet : std::views::reverse(packets.parsed)) {
-    const Context context = unpack_hops(0, packet.hops);
-    entering = 2 * entering + PacketMask{context.previous == kNoRouter};
-    leaving = 2 * leaving + PacketMask{context.next == kNoRouter};
-  }
+  auto [entering, leaving] = find_external_packets(packets.parsed);
   if ((entering | leaving) == 0) return;
   const PacketGroup group(packets, entering | leaving);
   entering_.add_packets(group, entering, epoch_);

@@ -3,6 +3,7 @@
 #include <netinet/in.h>
 
 #include "common/base/instruction_sets.h"
+#include "router/capture/ip_layout.h"
 #include "router/capture/packet_identity.h"
 
 namespace flowstitch::router {
@@ -40,6 +41,18 @@ PacketMask hash_details(const PacketSlice& slice, uint64_t* __restrict header_ha
   return unidentified;
 }
 
+// For the packets that hash_details returns. QUIC makes UDP without an identification common.
+PacketIdentity read_other_identity(const PacketSlice& slice, size_t index) {
+  const PacketDetails& details = slice.details[index];
+  if (details.protocol != IPPROTO_UDP || details.sequence == 0)
+    return read_packet_identity(slice.get_frame(index));
+  const FlowKey& key = slice.parsed[index].key;
+  const ByteView addresses(reinterpret_cast<const uint8_t*>(&key), offsetof(FlowKey, src_port));
+  const size_t header_size = key.ip_version == 4 ? kIpv4HeaderSize : kIpv6HeaderSize;
+  return {0, get_final_udp_checksum(addresses, details.ip_length - header_size,
+                                    static_cast<uint16_t>(details.sequence))};
+}
+
 }  // namespace
 
 PacketGroup::PacketGroup(const PacketSlice& slice, PacketMask indexes) : packets(slice) {
@@ -49,9 +62,8 @@ PacketGroup::PacketGroup(const PacketSlice& slice, PacketMask indexes) : packets
     const size_t index = take_first_index(indexes);
     const ParsedPacket& packet = slice.parsed[index];
     lengths[index] = packet.ip_length;
-    header_hashes[index] =
-        hash_headers(slice.flow_hashes[index].get_bits(), packet.ip_length, packet.tcp_flags,
-                     read_packet_identity(slice.get_frame(index)));
+    header_hashes[index] = hash_headers(slice.flow_hashes[index].get_bits(), packet.ip_length,
+                                        packet.tcp_flags, read_other_identity(slice, index));
   }
 }
 

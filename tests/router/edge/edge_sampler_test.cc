@@ -8,6 +8,8 @@
 #include <set>
 
 #include "common/base/error.h"
+#include "router/capture/ip_layout.h"
+#include "router/capture/ip_payload.h"
 #include "tests/support/frame_builder.h"
 
 namespace flowstitch::router {
@@ -20,6 +22,18 @@ struct SamplerInput {
   PortIndex port_count = 1;
   bool is_scrubbed = false;
 };
+
+// It is random, or the sum of the pseudo-header as before checksum offload. Some frames get
+// payload.
+void write_udp_checksum(std::mt19937& random, Frame& headers) {
+  const size_t header_size = headers[0] >> 4 == 4 ? kIpv4HeaderSize : kIpv6HeaderSize;
+  const ByteView addresses = get_ip_addresses(headers);
+  uint32_t sum = IPPROTO_UDP + get_ip_size(headers) - header_size;
+  for (size_t offset = 0; offset < addresses.size(); offset += 2)
+    sum += read_big_endian_16(addresses, offset);
+  headers.resize(header_size + 8 + random() % 12);
+  store_big_endian_16(headers, header_size + 6, random() % 2 == 0 ? sum % UINT16_MAX : random());
+}
 
 // The same 30,000 packets of random kinds, which enter and leave at this router.
 EdgeSample sample_random_packets(const SamplerInput& input) {
@@ -34,6 +48,7 @@ EdgeSample sample_random_packets(const SamplerInput& input) {
     Frame headers = build_ip_headers(key, 100 + random() % 1400);
     for (size_t offset = headers.size() - 16; offset < headers.size() - 8; ++offset)
       headers[offset] = static_cast<uint8_t>(random());
+    if (key.protocol == IPPROTO_UDP) write_udp_checksum(random, headers);
     if (key.ip_version == 4) {
       store_big_endian_16(headers, 4, random() % 4 == 0 ? 0 : random());
       store_big_endian_16(headers, 6, random() % 8 == 0 ? 100 : 0x4000);
