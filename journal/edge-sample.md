@@ -65,6 +65,9 @@ An external packet takes about 150 instructions, most of them to read its identi
 
 Byte intervals of joins then covered 99.6% of 4,057 groups, against 98.3%. 103 of 107 groups with 1% of their ingress router's bytes are within 10%, as before. A join has the busier router's threshold, so that share is not the promised one.
 
+With `--routers 40 --seeds 4040`, the byte intervals covered 98.9% with one end and 97.8% with both. Of the 113 misses of the join, 52 are groups without a row, which have no interval; the rest give 98.8%.
+An interval cannot allow for identical packets of which its group has no sample. All 154 groups with 1% of the busier router's bytes are within 10%.
+
 ### Cost
 
 An identity cannot be skipped: a draw that depends only on the flow would sample whole flows. Each figure is the sample's CPU time in a profile, relative to the live view's sketches, which did not change.
