@@ -83,6 +83,9 @@ An identity cannot be skipped: a draw that depends only on the flow would sample
 
 At a load of 100, and with all packets entering, the packet path handles 10.3 to 10.5 million packets per CPU second. It had 8.7 to 8.9, and 11.8 to 11.9 without a sample and with the former parser. That is with AVX-512.
 
+Live capture remains expensive. In `bench/router/live_rate/run alternating`, at a load above 120, the process takes 157 to 168 ns per packet, against 81 to 84 in release 0.6.0, and its ring overflowed in two of three runs.
+The live view has 29% of the program's profile, and the sample 19%. Most of that is scalar: the identity of UDP packets without an identification (7%), and counting repeats (7%).
+
 ### Memory
 
 The router's peak rose from 34.6 MiB in release 0.6.0 to 41.6 MiB. A log of its large allocations shows that the live view's sketches take 2.5 MiB, the reservoirs 1.0 MiB and the flood table's reserve 0.6 MiB. Program files take 0.8 MiB more.
