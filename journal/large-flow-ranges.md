@@ -53,5 +53,5 @@ At first a stopping router also kept those entries, after it had counted its rec
 | Routers' CPU seconds | 180 to 208 | 347 to 384 |
 | Skew 0.8 and 14,000 records, which miss at most 0.01%: routers' CPU seconds | 155 to 177 | 261 to 288 |
 
-**The worst path is lower than with 0.6.0.** In the model, large flow ranges cost at most 0.04 of it, and standby 0.1 to 0.2, because former owners erase ranges whose past nobody holds. No run of this network isolated the cause.
+**The worst path was lower than with 0.6.0.** In the model, large flow ranges cost at most 0.04 of it, and standby 0.1 to 0.2. The cause was [a bug in the repairs' objective](repairs-and-the-worst-path.md), since fixed.
 The routers' time includes the edge sample.
