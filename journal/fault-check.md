@@ -51,6 +51,8 @@ tools/check_live_history --output /tmp/history/upgrade --upgrade-from OLD_PROGRA
 | An upgrade of two shards' collectors, the controllers and the feed, under faults and until compaction | `4e56c6dc` | 75,587 | Passed |
 | `flood`, with two shards | `bad9b148` with the fix of the crash below | 6,914 | Passed |
 | `revocation` | The same | 5,234 | Passed |
+| `new-shard` | `dc3df8e0` | 7,377 | Passed |
+| **`compaction`, repeated after the last fixes** | `dc3df8e0` | 88,167 | Passed all checks and the oracle |
 
 The second upgrade used a script that is not kept. It ran the testbed of 0.6.0 and replaced its program file, so that each killed node restarted as the new release.
 Routers stayed at 0.6.0, and every sampled answer stated them as gaps. The other scenarios were not repeated.
