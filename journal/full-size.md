@@ -198,7 +198,7 @@ Run 12, in seconds after the epoch's end, when half, 90% and all of the nodes ha
 
 - **The tail is 12 s of the 21.** The last routers are core routers, on hosts that lost a third of their cores and spent another third on the replay. Their packets, their encoder and their TLS compete there. No run has had routers with cores of their own, so the product's share of that tail is unknown.
 - **The report follows the last router by 5.6 s in the median, and 9 s at the 90%.** By then the routing history has arrived, and a [report with it](additive-report.md#a-real-epoch-of-the-next-target) takes 19 CPU seconds, beside a merge that repeats for each late router. All 24 replicas compute it.
-- **The cut doubles the upload's time,** and the cause is not known. The same cut cost nothing in runs 7, 10 and 11.
+- **The cut doubles the upload's time,** and the cause is not known. The same cut cost at most 1.3 s in runs 7, 10 and 11.
 - **A replica** used about 190 CPU seconds per epoch, with runs and the oracle's reads, and up to 13 GB. The leader needed 7 GB.
 - **The controller's plans are poor here:** 0.06 to 0.14 for the worst path, with one table loaded 7 to 15 times, against 0.2 to 0.45 in run 8. The worst listed path was 0, and 27% to 29% of the flows were missing, against 56% with ingress only.
 
