@@ -67,7 +67,7 @@ At `bad9b148`, seeds from 146000 ran 100 times in each of 13 profiles, and 6 tim
 
 1. **`simulate 146027 1 long-outage` crashed in the router's packet path,** which ended that profile's first batch. A shed flow of a large flow range took a record from a reserve with the
    capacity 0. Another tester found it at the same time, and `52deeb36` fixes it.
-2. **`simulate 147021 1 live-view` fails, and is unchanged.** A router's clock is about 0.3 s ahead, against a bound of 20 ms, when it stops. By the log, it has then already reported the window in which
+2. **`simulate 147021 1 live-view` fails, and is [bug 1461](bugs/1461-fast-clock-hides-a-stopped-router.md).** A router's clock is about 0.3 s ahead, against a bound of 20 ms, when it stops. By the log, it has then already reported the window in which
    the true time finds it down. The live view has 9 of that window's 20 packets and does not name it. The count is still a lower bound.
 
 ## The scripts of the known bugs of 0.5.0

@@ -1,5 +1,6 @@
 #include "tests/simulation/simulation.h"
 
+#include <gtest/gtest-spi.h>
 #include <gtest/gtest.h>
 
 #include "common/base/log.h"
@@ -142,6 +143,13 @@ TEST_F(SimulationTest, LiveViewIsExactOrNamesTheRouter) {
   run_seeds(kLiveViewSeedCount, kProfile, {"exact_live_router", "named_live_router"});
   EXPECT_TRUE(is_detected(InjectedBug::kMisdatedLiveReports, Property::kLiveLowerBounds, kProfile));
   EXPECT_TRUE(is_detected(InjectedBug::kHiddenLiveDrops, Property::kNamedLiveRouters, kProfile));
+}
+
+// Bug 1461.
+TEST_F(SimulationTest, LiveViewNamesAStoppedRouterWhoseClockIsAhead) {
+  const SimulationResult result = run_simulation(147021, InjectedBug::kNone, Profile::kLiveView);
+  EXPECT_NONFATAL_FAILURE(EXPECT_FALSE(result.violations.contains(Property::kNamedLiveRouters)),
+                          "kNamedLiveRouters");
 }
 
 TEST_F(SimulationTest, KeepsSavedDataAndRecoversFromClockSteps) {
